@@ -14,6 +14,7 @@ from itertools import count, islice, repeat
 from simulation import chaos
 from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
+from simulation.fleet_changes import add_fleet_changes, can_have_spares
 from simulation.version_damage import add_version_damage
 from simulation.world import simulate
 
@@ -22,9 +23,12 @@ def set_working_set_probability(probability):
     chaos.WORKING_SET_PROBABILITY = probability
 
 
-def create_scenario(seed, has_version_damage):
+def create_scenario(seed, additions):
+    """`additions` are functions that change the scenario."""
     scenario = create_chaos_scenario(seed)
-    return add_version_damage(scenario) if has_version_damage else scenario
+    for add in additions:
+        scenario = add(scenario)
+    return scenario
 
 
 def has_several_fleets(seed):
@@ -34,10 +38,11 @@ def has_several_fleets(seed):
     return any(exchange.fleet for exchange in scenario.exchanges.values())
 
 
-def check_seed(seed, has_version_damage=False):
+def check_seed(seed, additions=()):
     logging.disable(logging.WARNING)  # Inspection writes notes about each real job.
-    world = simulate(create_scenario(seed, has_version_damage))
+    world = simulate(create_scenario(seed, additions))
     history = world.history
+    invocations = [worker.invocation for worker in world.functions.started if worker.invocation]
     totals = Counter(
         requests=len(history.requests),
         invocations=len(world.functions.started),
@@ -47,14 +52,17 @@ def check_seed(seed, has_version_damage=False):
         resumed_stalls=len(history.stall_reasons),
         real_jobs=int(world.real_job is not None),
         working_set_jobs=int(world.scenario.has_working_sets),
+        histories_with_spares=int(any(i.is_spare for i in invocations)),
+        histories_with_fleets=int(any(i.fleet_index for i in invocations)),
+        resized_histories=int(any(b"quota admits" in (r.body or b"") for r in history.requests)),
         histories_with_faults=int(bool(world.faults.counts)),
     )
     totals[f"ended as {history.final_state}"] = 1
     return check_history(history), totals, world.faults.counts
 
 
-def replay_seed(seed, has_version_damage):
-    scenario = create_scenario(seed, has_version_damage)
+def replay_seed(seed, additions):
+    scenario = create_scenario(seed, additions)
     world = simulate(scenario)
     print(scenario)
     for request in world.history.requests:
@@ -82,15 +90,19 @@ def main():
     parser.add_argument("--fleets", action="store_true", help="only histories with several")
     parser.add_argument("--phases", action="store_true", help="only histories with them")
     parser.add_argument("--version-damage", action="store_true", help="damage versions in each one")
+    parser.add_argument("--spares", action="store_true", help="and fleets that follow the quota")
     options = parser.parse_args()
+    additions = [add_fleet_changes] * options.spares + [add_version_damage] * options.version_damage
     probability = 1 if options.working_sets else chaos.WORKING_SET_PROBABILITY
     set_working_set_probability(probability)
     if options.replay is not None:
-        replay_seed(options.replay, options.version_damage)
+        replay_seed(options.replay, additions)
         return
     candidates = count(options.first_seed)
     if options.working_sets:
         candidates = (seed for seed in candidates if create_chaos_scenario(seed).has_working_sets)
+    if options.spares:
+        candidates = (seed for seed in candidates if can_have_spares(create_chaos_scenario(seed)))
     if options.fleets:
         candidates = (seed for seed in candidates if has_several_fleets(seed))
     if options.phases:
@@ -109,7 +121,7 @@ def main():
     ) as executor:
         for seed, outcome in zip(
             seeds,
-            executor.map(check_seed, seeds, repeat(options.version_damage), chunksize=5),
+            executor.map(check_seed, seeds, repeat(additions), chunksize=5),
             strict=True,
         ):
             violations, counts, faults = outcome

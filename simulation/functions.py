@@ -3,6 +3,7 @@
 from __future__ import annotations
 
 import asyncio
+import math
 import traceback
 from collections import defaultdict, deque
 from functools import partial
@@ -48,6 +49,8 @@ class FunctionPlatform:
         self._exited_workers: dict[tuple[int, int], list[SimulatedRuntime]] = defaultdict(list)
         """The same for the workers of a fleet with phases, by fleet index and memory size."""
         self._loop.schedule(self._random.uniform(0, WATCHDOG_INTERVAL_SECONDS), self._run_schedule)
+        if world.scenario.quota_end_seconds < math.inf:
+            self._loop.schedule(world.scenario.quota_end_seconds, self._start_queued_events)
 
     def list_running_workers(self) -> list[SimulatedRuntime]:
         return [runtime for runtime in self.running if runtime.invocation and runtime.is_alive]
@@ -55,9 +58,14 @@ class FunctionPlatform:
     def find_started(self, invocation: Invocation) -> SimulatedRuntime | None:
         return next((r for r in reversed(self.started) if r.invocation is invocation), None)
 
+    def get_quota(self) -> float:
+        scenario = self._world.scenario
+        is_limited = self._loop.now < scenario.quota_end_seconds
+        return scenario.concurrency_quota if is_limited else math.inf
+
     def has_capacity(self) -> bool:
         """Return whether an invocation would start at once."""
-        is_below_quota = len(self.running) < self._world.scenario.concurrency_quota
+        is_below_quota = len(self.running) < self.get_quota()
         return is_below_quota and not self._scaling_limit.get_delay_seconds(self._loop.now)
 
     def is_idle(self) -> bool:
@@ -101,14 +109,14 @@ class FunctionPlatform:
         self._loop.schedule(WATCHDOG_INTERVAL_SECONDS, self._run_schedule)
 
     def _enqueue_event(self, invocation: Invocation | None) -> None:
-        is_full = len(self.running) >= self._world.scenario.concurrency_quota
+        is_full = len(self.running) >= self.get_quota()
         if invocation and invocation.is_optional and is_full:
             return  # It is a synchronous request, which the platform rejects.
         self._queue.append(invocation)
         self._start_queued_events()
 
     def _start_queued_events(self) -> None:
-        quota = 0 if self.is_stopped else self._world.scenario.concurrency_quota
+        quota = 0 if self.is_stopped else self.get_quota()
         while self._queue and len(self.running) < quota:
             invocation = self._queue[0]
             warm_ups = []

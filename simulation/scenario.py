@@ -1,5 +1,6 @@
 """Everything that determines a history."""
 
+import math
 from dataclasses import dataclass, field
 from typing import Literal, NamedTuple
 
@@ -74,7 +75,7 @@ class Scenario:
     """See `simulation.models`. A history of the sized model is not recorded."""
     real_job: RandomJob | None = None
     """If set, the product's model and data layer replace `model` and the toy input."""
-    constants: dict[str, int] = field(default_factory=dict)
+    constants: dict[str, float] = field(default_factory=dict)
     """Replaces the product's constants of these import paths, so that small objects take the code
     paths of large ones."""
     workload: Workload = Workload()
@@ -109,6 +110,8 @@ class Scenario:
     bucket_bytes_per_second: float = 0.0
     """What the server of one bucket sends at most, or 0 for no limit."""
     concurrency_quota: int = 1000
+    quota_end_seconds: float = math.inf
+    """From this time, the quota limits nothing, as if other functions had ended."""
     cold_start_seconds: tuple[float, float] = (0.3, 0.9)
     """The bounds of the time from an event to the handler's first line."""
     has_recorded_speeds: bool = False

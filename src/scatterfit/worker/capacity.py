@@ -160,9 +160,7 @@ def _choose_memory_size(worker: WorkerContext, worker_count: int) -> int:
     min_mb = control.fleet.memory_mb if is_whole else planned_mb
     for memory_mb in (min_mb, *(size for size in larger_sizes if size > min_mb)):
         budget = plan_memory_budget(spec.job, shard_count, memory_mb)
-        has_slices = (
-            budget.cached_count >= shard_count or planned.cached_count < planned_shard_count
-        )
+        has_slices = budget.cached_count >= shard_count or not planned.cached_count
         is_affordable = not find_limit_refusal(control.limits.max_cost_usd, memory_mb)
         if has_slices and budget.retained_bytes >= planned.retained_bytes and is_affordable:
             return memory_mb

@@ -69,7 +69,10 @@ class Startup:
         self.storage_ledger = StorageLedger(self.client.usage)
         self._row_lock = asyncio.Lock()
         self._utilization = UtilizationMeter(
-            self.runtime.get_cpu_seconds, self.client.usage, self.invocation.fleet.memory_mb
+            self.runtime.get_cpu_seconds,
+            self.client.usage,
+            self.invocation.fleet.memory_mb,
+            is_successor=self.invocation.elapsed_seconds > 0,
         )
 
     async def create_context(self) -> WorkerContext:

@@ -12,6 +12,8 @@ MAX_SPARE_ROUND_COUNT = 3
 """From the round in which a spare has its slices to the first that it serves."""
 LONG_ROUND_SECONDS = 2.0
 """If rounds are longer, it reads its rows in one round less."""
+REPEATED_MERGES_PER_ROUND = 10
+"""Roughly how many a spare repeats while the fleet serves one round."""
 MAX_CANDIDATE_COUNT = 12
 MAX_PLAN_COUNT = 2
 """A spare that misses its round again cannot follow such short rounds, and so claims at once."""
@@ -23,6 +25,13 @@ def count_candidates(worker_count: int) -> int:
     All candidates together cost about as much as two seconds of the fleet.
     """
     return min(math.ceil(worker_count / 2), MAX_CANDIDATE_COUNT)
+
+
+def count_spare_rounds(stage: Stage, round_index: int) -> int:
+    """Return how many rounds a spare could serve that is invoked after `round_index`."""
+    repeated_count = round_index - stage.get_checkpoint(round_index)
+    ready_index = round_index + repeated_count // REPEATED_MERGES_PER_ROUND + MAX_SPARE_ROUND_COUNT
+    return stage.rounds[-1] - ready_index
 
 
 class SwitchPlanner:

@@ -43,7 +43,11 @@ class _Counters(NamedTuple):
 class UtilizationMeter:
     """Measures the use of the CPU and of the link while the worker reads or consumes rows."""
 
-    def __init__(self, get_cpu_seconds: Callable[[], float], usage: Usage, memory_mb: int) -> None:
+    def __init__(
+        self, get_cpu_seconds: Callable[[], float], usage: Usage, memory_mb: int, is_successor: bool
+    ) -> None:
+        # A successor starts the downloads of its rows and slices at once, so all complete late.
+        self._min_active_seconds = WINDOW_SECONDS if is_successor else MIN_ACTIVE_SECONDS
         self._get_cpu_seconds = get_cpu_seconds
         self._usage = usage
         self._cpu_share = min(1.0, memory_mb / MEMORY_MB_PER_VCPU)
@@ -66,7 +70,7 @@ class UtilizationMeter:
         """Return the utilization in the last `WINDOW_SECONDS` or more of active time, if known."""
         self._add_sample()
         window = self._active_totals[-1].subtract(self._active_totals[0])
-        return window.compute_utilization() if window.seconds >= MIN_ACTIVE_SECONDS else None
+        return window.compute_utilization() if window.seconds >= self._min_active_seconds else None
 
     def measure_reference(self) -> Utilization:
         """Return what this worker expects of others: the lower of its mean and recent values."""

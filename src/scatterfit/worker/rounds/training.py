@@ -31,7 +31,7 @@ from scatterfit.protocol.outputs import (
 from scatterfit.protocol.sections import Payloads
 from scatterfit.protocol.topology import Step, Task
 from scatterfit.worker.exceptions import RoundInterrupted, WorkerExit
-from scatterfit.worker.liveness.spares import MAX_SPARE_ROUND_COUNT
+from scatterfit.worker.liveness.spares import count_spare_rounds
 from scatterfit.worker.liveness.speed import MIN_PEER_COUNT
 from scatterfit.worker.prefetch import RowKey
 from scatterfit.worker.rounds.merging import merge_slice
@@ -256,6 +256,6 @@ class TrainingRound(Round):
         # A worker that catches up, or serves further indices, shares its CPU with that work.
         is_usual = not (self._scheduler.is_repeat or worker.claim_manager.list_taken_over_indices())
         if has_peers and is_usual:
-            remaining_count = self._stage.rounds[-1] - self._index - MAX_SPARE_ROUND_COUNT
+            remaining_count = count_spare_rounds(self._stage, self._index)
             work = self._operations.work
             worker.scope.start(worker.speed.record_round(self._index, work, remaining_count))
