@@ -22,6 +22,7 @@ RAMPED_PROBABILITY = 0.5
 TIME_PROBABILITY = 0.4
 JOIN_PROBABILITY = 0.25
 LOOKUP_PROBABILITY = 0.3
+VECTOR_PROBABILITY = 0.3
 ROW_DIGEST = "md5(concat(c0, c1, c2, c3, c4))"
 """A SQL expression that varies in every file, whereas one column can be constant in a small one."""
 Table = dict[str, Any]
@@ -82,7 +83,22 @@ def draw_job(
         tables["data"] = _add_lookups(lookup_random, tables["data"], logs, input_prefix)
         has_versions = "time" in tables["data"]
         logs = dataclasses.replace(logs, tables=TableSettings(training["seed"], has_versions))
+    vector_random = Random(f"{training['seed']}/vectors")
+    if "categorical" in tables["data"] and vector_random.random() < VECTOR_PROBABILITY:
+        _add_vectors(vector_random, tables["data"], logs.streams is not None)
     return RandomJob(tables, logs)
+
+
+def _add_vectors(random: Random, data: Table, has_streams: bool) -> None:
+    """Derive one or two vectors, which some rows lack, so that every format can have them."""
+    digest = "md5(serial::VARCHAR)" if has_streams else ROW_DIGEST
+    derived = {}
+    for index in range(random.randint(1, 2)):
+        offsets = range(2 + index, 2 + index + random.choice([1, 3, 9]))
+        elements = ", ".join(f"ascii(substr(digest, {offset}, 1)) / 64" for offset in offsets)
+        derived[f"vector{index}"] = f"CASE WHEN digest < 'e' THEN [{elements}] END"
+    data["vectors"] = list(derived)
+    data["derived"] = data.get("derived", {}) | {"digest": digest} | derived
 
 
 def _add_lookups(random: Random, data: Table, logs: LogSettings, input_prefix: str) -> Table:

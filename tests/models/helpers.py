@@ -1,9 +1,12 @@
 """Small models and rows for the tests of this directory."""
 
+import dataclasses
 from types import SimpleNamespace
 
+import msgspec
 import numpy as np
 
+from scatterfit.config.features import Field, VectorSpec
 from scatterfit.config.model import ModelConfig, TrainingConfig
 from scatterfit.core.grid import create_grid
 from scatterfit.core.model import SliceState
@@ -79,6 +82,19 @@ def train_rounds(model, grid, batch, round_count):
             states[index], delta = model.merge_slice(index, parent, sections, history)
             replica.apply_delta(index, misalign(delta))
     return replica, states, history
+
+
+def compute_vector_digest(model_type):
+    """Return the digest after some rounds on rows with a vector."""
+    values = np.random.default_rng(0).integers(-9, 9, (3000, 11)).astype(np.float32)
+    values[::7] = np.nan
+    field = Field(name="v", kind="vector", hash_key=0, vector=VectorSpec((0.3,) * 11, 13.0, 3.0))
+    summary = msgspec.structs.replace(SUMMARY, vector_fields=(field,))
+    model = ModelConfig(type=model_type, parameter_count=8000)
+    configs = resolve_model(model, TrainingConfig(shard_count=3, round_count=3), summary)
+    grid = create_grid(3)
+    batch = dataclasses.replace(generate_batch(3000), vector_values=values)
+    return train_rounds(create_model(*configs, summary, grid), grid, batch, 3)[0].compute_digest()
 
 
 def sum_group(model, grid, inputs, shards):
