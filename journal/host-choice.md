@@ -14,47 +14,79 @@ hosts it caused four handovers in one simulated run, each of which stopped the f
 | --- | --- |
 | Start twice the fleet, and let the fastest claim the indices | Rejected on paper: the candidates would be billed while they wait for the join |
 | A slow environment ends its process, so that it is not reused | Rejected on paper: Lambda may start the next one on the same host |
-| **Warm-ups time their hosts for 6 s. An invocation on a slow one sends itself again** | Chosen |
+| **Warm-ups time their hosts for 4 s. A launched invocation on a slow one sends itself again** | Chosen |
 | Standing spares | Rejected: in the model they cost more than they save |
-| **A worker compares its seconds per byte of rows with the fleet's median, and invokes a spare** | Chosen |
+| A spare on a host that is known to be slow sends itself again (commit dd61bd5c) | Failed at full size: see below |
+| **A slow worker invokes up to 12 candidates. They time their hosts for 1.5 s, and the fastest is the spare** | Chosen |
+| **A worker compares its seconds per byte, of rows and of merges, with the fleet's median** | Chosen |
 
 A record has its value in its key, so one listing gives the speeds of a whole fleet. A spare follows the commits, and claims the index
-once it has the rows of a later round. The delay that justifies a spare doubles each time, in case the rows are the cause.
+once it has the rows of a later round. The delay that justifies a spare doubles while the spares of an index are slow too, in case the rows are the cause.
+
+## Why the first form failed at full size
+
+In the [run at bf1ee921](sampled-full-size-runs.md#a-second-set-of-machines), the indices 26 and 19 were last in 48 of 70 rounds. Its reports show why (measured).
+
+| Index | Slow from round | Spare invoked in round | Environments that forwarded it | It served from round | Training over the median: before; after |
+| --- | --- | --- | --- | --- | --- |
+| 26 | 9 to 15 | 23 | 11 | 30 | 1.3; 2.0 |
+| 6 | 22 | 28 | 11 | 35 | 1.5; 1.1 |
+| 26 | 30 | 38 | 10 | 43 | 2.0; 1.1 |
+| 19 | 39 | 50 | 11 | 56 | 1.6; 1.9 |
+
+1. **Every spare ran on a host that had already rejected it.** The platform prefers a warm environment, and the idle ones were those of the slow hosts. Each
+   forwarded the spare after 0.3 s and stayed busy for 3 s. After 11 of them the first was idle again, and an environment forwarded an invocation only once.
+   By their peak memory, the last two spares ran in the very environments that earlier slow workers had left. The simulation had shown series of up to 32
+   successors, which we took for a mere cost.
+2. **The measure ignored the merges.** A host that trained twice as long merged three to five times as long. Applied to the recorded times, the same rule with the merges
+   finds 26, 6 and 19 after the rounds 16, 24 and 40 instead of 30, 27 and 48. It also requests about twice as many spares.
+3. **In the run at 9a8063b7, most probed environments had expired.** The warm-ups ended 120 s before the launch, because each phase of the join restarted the timer
+   of their repetition. By the times to load the kernels, over half of that fleet started cold, and three workers were slow from round 1.
+4. A switch took 20 to 31 s: up to 4 s of forwarding, 0.3 to 0.45 s for each merge since the checkpoint, and three rounds for the rows.
+
+The rows were not the cause: the index 6 was fast before round 22 and after round 36, and in the other run other indices were slow. The probes' values were not recorded,
+but they did predict. In the rounds 2 to 9 the slowest chosen host took 1.4 times as long as the median one, and two of the four rejected ones took twice as long minutes later.
+
+So a spare is now chosen by a fresh race, which needs no known host and has no series. Warm-ups begin in the join's second phase and probe again at each repetition.
+A spare waits two rounds for its rows, unless rounds are short. Each report has the invocation's decisions with their figures, and its virtual machine.
 
 ## Each mechanism's gain
 
 Simulated on the production worker with `python -m benchmarks.real_speeds.worker_policies --byte-scale 1024`: 16 workers, 96 rounds and
 five seeds. Time and bill are multiples of those of even hosts, which take 258 s and $0.206.
 
-| Hosts | Mechanism | Time, mean and worst | Bill, mean and worst | Successors by seed |
-| --- | --- | --- | --- | --- |
-| Even | Both, one seed | 1.00 | 1.03 | 0 |
-| Recorded speeds | Neither | 1.33, 1.45 | 1.25, 1.34 | 0 |
-| Recorded speeds | Spares | 1.26, 1.29 | 1.23, 1.27 | 5, 0, 5, 4, 9 |
-| Recorded speeds | Choice | 1.21, 1.27 | 1.20, 1.25 | 0 |
-| Recorded speeds | **Both** | 1.19, 1.23 | 1.20, 1.24 | 0, 32, 2, 0, 14 |
-
-Spares add little to the choice. A spare gets the rejected environments first, and is forwarded through them, which the last column
-counts too. It therefore accepts one within 1.17 times the chosen hosts' median, but that has not removed the long series.
-
-`python -m benchmarks.hard_cases` has one fleet, and so only spares. With 12 workers, 32 rounds of 8 s and three seeds:
-
-| Case | Time | Bill | Target |
+| Hosts | Mechanism | Time, mean and worst | Bill, mean and worst |
 | --- | --- | --- | --- |
-| The recorded speeds | 1.22 to 1.35 | 1.20 to **1.36** | 1.35 |
-| One worker at half speed | 1.07 to **1.13** | 1.07 to **1.12** | 1.08 |
+| Even | Both, one seed | 1.00 | 1.03 |
+| Recorded speeds | Neither | 1.33, 1.45 | 1.25, 1.34 |
+| Recorded speeds | Forwarded spares | 1.26, 1.29 | 1.23, 1.27 |
+| Recorded speeds | Choice | 1.21, 1.27 | 1.20, 1.25 |
+| Recorded speeds | Choice and forwarded spares | 1.19, 1.23 | 1.20, 1.24 |
+| Recorded speeds | **Choice and a race** | 1.19, 1.24 | 1.21, 1.26 |
+
+**The race gains nothing in this simulation.** Its hosts drift within 15 s, so a chosen one seldom stays slow for minutes as the real ones did.
+[The hard cases](hard-cases.md) have fleets without a choice.
 
 ## On real processes
 
-The first runs forwarded nothing, although the simulation did. Over plain HTTP, a client takes the majority of several listings, and the
-majority of a single one was empty. After the fix, four of eight warm environments forwarded their invocations, and the digest stayed
-the same. Round 1 began 1.5 s after the join's commit, instead of about 1 s (measured once, on three busy cores). With forged speeds of their peers, six real
-workers each handed over to a spare, which took the run from 45 to 51 s with the same digest (measured once). **The gain has not been
-measured on real processes.** Whether the probe predicts a real host's training speed is assumed.
+Measured with `python -m benchmarks.real_speeds.emulated DIRECTORY --shard-count 8 --memory-mb 768 --parameter-count 4000000 --copy-count 60 --round-count 40
+--seeds 2 8 12`, on five cores of a busy machine, once each and in turns. These seeds were selected for having one slow host. All runs had one digest, and even hosts took 54 s and $0.0181.
+
+| Seed | Slowdown of the slowest host | Forwarded spares | A race, and the measure with merges |
+| --- | --- | --- | --- |
+| 2 | 2.9 | 101 s, $0.0247 | 85 s, $0.0239 |
+| 8 | 1.9 | 66 s, $0.0201 | 57 s, $0.0197 |
+| 12 | 2.0 | 71 s, $0.0211 | 66 s, $0.0208 |
+
+These fleets have no rejected environments, so the gain is that of an earlier request. The first attempt requested the spare only after round 26: a worker stored its speed once it had computed for
+2 s, which the fast peers of these short rounds took that long to reach. The exchange now follows the clock. A candidate that got the slow worker's old environment took 44 ms for
+its probe and lost to 18 ms.
+
+The first runs of the choice forwarded nothing, although the simulation did. Over plain HTTP, a client takes the majority of several listings, and the
+majority of a single one was empty.
 
 ## What is missing
 
 - A job with one fleet has no warm-ups, and so no choice.
-- A spare does not shorten the recovery from a death.
-- Eviction and starvation keep their own measure, the utilization, which also serves the join and a worker without peers.
+- A spare repeats all merges since the checkpoint, for up to 20 s. A copy of the slice from the slow worker would need the memory of a second one, or stop the fleet for 2.5 s (projected).
 - The platform reports the death of a forwarded worker to nobody, so only a timeout finds it.
