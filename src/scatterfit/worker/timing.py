@@ -184,7 +184,8 @@ class Progress:
             self.record_advance()
         finally:
             self.busy_count -= 1
-            self._busy_end_time = get_monotonic_time()
+            if self.is_past_startup():
+                self._busy_end_time = get_monotonic_time()
             self.reset_idle_time()
 
     @contextmanager
