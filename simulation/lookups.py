@@ -76,4 +76,7 @@ def draw_lookups(
         data["filter"] = "coalesce(item.\"group\", '') != 'b'"
         if "row_id" in data:  # The join cannot read an exchanged table.
             lookups["item"].pop("method", None)
+    if random.random() < 0.3:
+        lookups["item"]["derived"] = {"embedding": "[coalesce(price::DOUBLE, 0), 1, 0.5]"}
+        data["vectors"] = ["item.embedding"]
     return data

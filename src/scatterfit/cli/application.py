@@ -81,10 +81,18 @@ PlatformOption = Annotated[
 
 
 def parse_streams(assignments: list[str]) -> dict[str, list[str]]:
-    events: dict[str, list[str]] = {}
+    return _group_patterns(assignments, "--events", "LABEL=INPUT")
+
+
+def parse_lookups(assignments: list[str] | None) -> dict[str, list[str]]:
+    return _group_patterns(assignments or [], "--lookup", "NAME=INPUT")
+
+
+def _group_patterns(assignments: list[str], option: str, notation: str) -> dict[str, list[str]]:
+    patterns: dict[str, list[str]] = {}
     for assignment in assignments:
-        label, _, pattern = assignment.partition("=")
+        name, _, pattern = assignment.partition("=")
         if not pattern:
-            raise InvalidJobError(f"--events is {assignment!r}, expected LABEL=INPUT")
-        events.setdefault(label, []).append(pattern)
-    return events
+            raise InvalidJobError(f"{option} is {assignment!r}, expected {notation}")
+        patterns.setdefault(name, []).append(pattern)
+    return patterns

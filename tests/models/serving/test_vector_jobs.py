@@ -12,6 +12,7 @@ import pytest
 import scatterfit
 from scatterfit.errors import InvalidInputError
 from tests.models.serving.test_serving import run_documented_scorer
+from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.serving.logs import force_table_shards
 
 LENGTH = 6
@@ -74,6 +75,40 @@ def test_unseen_items_get_their_true_probabilities(model_type, shard_count):
     errors = abs(model.predict(rows) - probabilities)
     assert errors.mean() < 0.15 * abs(probabilities - probabilities.mean()).mean()
     assert errors[np.asarray(rows["embedding"].is_null())].max() < 0.05
+
+
+@pytest.mark.parametrize("model_type", ["fm", "deepfm"])
+def test_many_copies_of_one_dimension_do_not_overshoot_in_a_merge(model_type):
+    random = np.random.default_rng(0)
+    values = random.standard_normal(60_000)
+    segments = random.integers(0, 2, len(values))
+    probabilities = 1 / (1 + np.exp(1 - (2 * segments - 0.5) * values))
+    elements = np.float32(np.repeat(values, 256))
+    columns = {"segment": segments, "embedding": pa.FixedSizeListArray.from_arrays(elements, 256)}
+    rows = pa.table(columns | {"label": random.random(len(values)) < probabilities})
+    train_model({"type": model_type}, 1, 16, train=rows, categorical=["segment"])
+    errors = abs(scatterfit.load_model("model").predict(rows[:2000]) - probabilities[:2000])
+    assert errors.mean() < 0.07  # With the curvature of independent hash buckets, both diverge.
+
+
+def test_a_warm_start_keeps_the_scale_and_refuses_another_length():
+    platform = ToyPlatform()
+
+    def train_run(name, rows, **settings):
+        pq.write_table(rows, f"{name}.parquet")
+        data = DATA | {"categorical": ["segment"], "train": f"{name}.parquet"}
+        job = {"data": data, "model": {"type": "fm"}, "training": {"tune": False}} | settings
+        return scatterfit.train(job, platform=platform, output_directory=name).run_id
+
+    base = train_run("base", generate_rows(20_000)[0])
+    rows, probabilities = generate_rows(2000, seed=1)
+    train_run("next", rows, warm_start_run=base)
+    models = [scatterfit.load_model(name) for name in ("base", "next")]
+    base_error, error = (abs(model.predict(rows) - probabilities).mean() for model in models)
+    assert error < 1.3 * base_error
+    rows = rows.set_column(2, "embedding", [[[1.0, 2.0]] * len(rows)])
+    with pytest.raises(scatterfit.ScatterfitError, match="embedding"):
+        train_run("other", rows, warm_start_run=base)
 
 
 @pytest.mark.parametrize("model_type", ["linear", "fm", "deepfm"])

@@ -17,6 +17,7 @@ from scatterfit.data.features.profiles import list_missing_hashes
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.serving.exact_metrics import PredictedRows
 from scatterfit.models.serving.export import TrainedModel
+from scatterfit.models.serving.lookup_tables import LookupInputs, check_lookup_names
 from scatterfit.models.serving.paired_metrics import PairedMetrics, Units, compare_rows
 from scatterfit.models.serving.serving_input import PathLike, PredictionInput
 from scatterfit.platforms.selection import PlatformSource
@@ -57,6 +58,7 @@ def compare(
     group: str | None = None,
     segments: Sequence[str] | None = None,
     events: Mapping[str, PathLike | Sequence[PathLike]] | None = None,
+    lookups: LookupInputs | None = None,
     label_cutoff: str | datetime.date | None = None,
     apply_filter: bool = True,
     quoting: Quoting | None = None,
@@ -81,10 +83,23 @@ def compare(
     names = data.segments if segments is None else segments
     names = (names,) if isinstance(names, str) else tuple(dict.fromkeys(names))
     options = EvaluationOptions(
-        names, events, label_cutoff, apply_filter, quoting, platform, group, has_positions=True
+        names,
+        events,
+        label_cutoff,
+        apply_filter,
+        quoting,
+        platform,
+        group=group,
+        has_positions=True,
     )
-    a_input = evaluate_input(a, source, options)
-    b_input = evaluate_input(b, source, options._replace(segments=(), group=None))
+    tables = lookups or {}
+    check_lookup_names(tables, data.lookups | b.description.data.lookups)
+    a_tables, b_tables = (
+        {name: tables[name] for name in model.description.data.lookups if name in tables}
+        for model in (a, b)
+    )
+    a_input = evaluate_input(a, source, options._replace(lookups=a_tables))
+    b_input = evaluate_input(b, source, options._replace(segments=(), group=None, lookups=b_tables))
     a_rows, b_rows = _pair_rows(a_input.predicted, b_input.predicted)
     groups = None if group is None else _number_groups(a, a_input, a_rows, group)
     labels, label_segments = {}, {}
