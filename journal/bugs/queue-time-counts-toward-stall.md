@@ -27,7 +27,7 @@ each other would then postpone a real stall for ever.
 **Still open:** A run with a concurrency quota of 0 waits for the hour.
 `tests/simulation/test_queued_runs.py::test_a_run_without_any_concurrency_stalls_on_time` is expected to fail.
 
-Seed 70001837 of the simulator has a quota of 2 for four workers, and every write of the store's clock fails for 480 s. Workers replace each other before their own timeout,
+Until the timing of requests changed, seed 70001837 of the simulator showed this. It has a quota of 2 for four workers, and every write of the store's clock fails for 480 s. Workers replace each other before their own timeout,
 and a client sees `running` 407 s after the last progress, where 330 s are promised. The run then succeeds with the right model.
 No cause was traced or fix tried, and `tests/simulation/test_combined_histories.py` expects that seed to fail.
 

@@ -36,6 +36,6 @@ against the four bugs.
 `tests/simulation/test_stall_records.py::test_detached_run_whose_workers_all_die_is_stalled_on_time` is expected to
 fail.
 
-Seed 68003618 of the simulator shows this delay after an outage. The watchdog restarted the dead fleet 38 s after its last progress, and no worker
+Until the timing of requests changed, seed 68003618 of the simulator showed this delay after an outage. The watchdog restarted the dead fleet 38 s after its last progress, and no worker
 started. A client that attached 14 s later saw `running` at its first poll, 2 s past the bound, and recorded the stall a second after that. No fix
 was tried, and `tests/simulation/test_combined_histories.py` expects that seed to fail.

@@ -21,11 +21,9 @@ def test_stall_is_reported_on_time_after_a_restart_or_without_the_clock(seed):
     check_seed(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the watchdog restarts it first")
 def test_stall_is_reported_on_time_after_an_outage_and_a_restart_by_the_watchdog():
     check_seed(68003618)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="one kind of write keeps failing")
 def test_stall_is_reported_on_time_behind_a_quota_and_without_the_clock():
     check_seed(70001837)
