@@ -29,11 +29,14 @@ CONFIG = replace(
 
 
 def generate_conversions(row_count, is_open, means_by_parity, seed):
-    """Return converted rows, and the true share of events by their age. Field 2 sets the delay."""
+    """Return converted rows, and the true share of events by their age.
+
+    `means_by_parity` is indexed by the parity of field 2, and of fields 0 and 3 if it is nested.
+    """
     random = np.random.default_rng(seed)
     values = random.integers(0, CARDINALITIES, (row_count, len(CARDINALITIES)))
     hashes = np.uint32((values + 1) * 2654435761 % 2**32)
-    means = np.take(means_by_parity, values[:, 2] % 2)
+    means = np.array(means_by_parity)[tuple(values.T[[2, 0, 3][: np.ndim(means_by_parity)]] % 2)]
     delays = -means * np.log1p(random.random(row_count) * np.expm1(-1 / means))
     ages = random.uniform(0.1, 1, row_count) + (not is_open)
     flags = np.tile(np.uint8([POSITIVE, POSITIVE | OPEN * is_open]), (row_count, 1))
@@ -58,7 +61,14 @@ def measure_error(estimator, means):
 
 @pytest.mark.parametrize(
     ("means", "row_count", "max_error"),
-    [((0.035, 0.35), 2000, 0.035), ((0.035, 0.35), 100, 0.1), ((0.2, 0.2), 100, 0.02)],
+    [
+        ((0.035, 0.35), 2000, 0.035),
+        ((0.035, 0.35), 100, 0.1),
+        ((0.2, 0.2), 100, 0.02),
+        (((0.015, 0.07), (0.15, 0.7)), 2000, 0.04),
+        (((0.015, 0.6), (0.6, 0.6)), 2000, 0.09),  # 600 pairs of values share 2,048 slots.
+        ((((0.02, 0.05), (0.06, 0.15)), ((0.1, 0.25), (0.3, 0.75))), 2000, 0.05),
+    ],
 )
 def test_shares_approach_those_of_each_rows_segment(means, row_count, max_error):
     """One distribution for all rows would have an error of 0.14 with the different means."""

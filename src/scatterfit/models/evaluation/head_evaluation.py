@@ -21,7 +21,7 @@ from scatterfit.core.set_aside import SetAsidePlan
 from scatterfit.core.statistics import Statistics
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.holdout.training_sample import HeadSample
-from scatterfit.data.labels.maturity import has_window
+from scatterfit.data.labels.maturity import has_window, list_delayed_labels
 from scatterfit.data.profile.period_labels import PERIOD_LABELS
 from scatterfit.errors import InvalidInputError, ModelError
 from scatterfit.models.evaluation.constant_comparison import (
@@ -128,7 +128,11 @@ class HeadEvaluator:
             self._check_classes()
             head = self._evaluate_head(model, shards, sums, profile)
         except (InvalidInputError, ModelError) as error:
-            raise type(error)(f"label {self._data.label_names[self._index]!r}: {error}") from None
+            name = self._data.label_names[self._index]
+            message = f"label {name!r}: {error}"
+            if isinstance(error, ModelError) and name in list_delayed_labels(self._data):
+                message += f". If its events arrive late, raise data.events.{name}.lateness_seconds"
+            raise type(error)(message) from None
         if head.metrics.log_loss is None and head.intercept:
             metrics = derive_open_metrics(holdout_sums, self._index, head.intercept.offset)
             return replace(head, open_metrics=metrics) if metrics else head
