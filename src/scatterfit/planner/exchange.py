@@ -13,7 +13,7 @@ from scatterfit.worker.budget import MemoryBudget
 # CPU times on the calibration machine, per value of a hash bucket.
 ENCODING_SECONDS = 6e-9
 DECODING_SECONDS = 2.4e-9
-MERGE_SECONDS = 19e-9
+MERGE_SECONDS = 14e-9
 SPARSE_MERGE_SECONDS = 9e-9
 INITIAL_VALUE_SECONDS = 4e-9
 RESTORE_SECONDS = 20e-9

@@ -74,6 +74,7 @@ from scatterfit.protocol.control import Fleet
 from scatterfit.protocol.stages import JOIN_EXCHANGE
 from scatterfit.worker.budget import plan_memory_budget
 from scatterfit.worker.liveness.hosts import PROBE_SECONDS
+from scatterfit.worker.rounds.set_aside import UPLOAD_INTERVAL_SECONDS, fits_cache
 
 MEMORY_MARGIN = 1.15
 """For all memory but the table, whose size is exact. journal/worker-memory.md has the errors."""
@@ -463,7 +464,11 @@ class _RunModel:
             digest_seconds = min(digest_seconds, MAX_DIGEST_SECONDS)
         self._add_pull(self._get_evaluated_fraction())
         # Each task of the first epoch writes the rows that it sets aside, beside its contribution.
-        task_count = count * count_rounds(self._job.training, 1)
+        put_count = get_count = count * count_rounds(self._job.training, 1)
+        if fits_cache(self._set_aside, fleet.worker_shard_count):  # Several share an upload.
+            upload_count = math.ceil(self._sum_seconds() / UPLOAD_INTERVAL_SECONDS)
+            put_count = min(put_count, count * upload_count)
+            get_count = 0
         train = self._all_rows
         size = self._set_aside.evaluated_fraction * train.row_count * train.record_size
         size = (size + self._sample_bytes) * (1 - 1 / self._job.training.round_count)
@@ -472,7 +477,7 @@ class _RunModel:
         self._add_steps(
             [
                 self._pipeline.consume_rows("evaluate", self._inputs.holdout, 1.0, row_seconds, 1),
-                Step("evaluate", seconds, 0, 0, task_count, task_count, stored_bytes=size),
+                Step("evaluate", seconds, 0, 0, get_count, put_count, stored_bytes=size),
                 fleet.estimate_computation("evaluate", digest_seconds + fit_seconds),
                 fleet.estimate_write("evaluate", count, EVALUATION_BYTES),
                 fleet.estimate_read("commit", 1, count, count * EVALUATION_BYTES),

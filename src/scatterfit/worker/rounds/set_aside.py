@@ -9,7 +9,7 @@ import msgspec
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.concurrency import get_monotonic_time, map_concurrently
 from scatterfit.core.schedule import is_pilot_round
-from scatterfit.core.set_aside import MAX_TASK_SIZE
+from scatterfit.core.set_aside import MAX_TASK_SIZE, SetAsidePlan
 from scatterfit.core.statistics import Statistics
 from scatterfit.protocol.set_aside import read_set_aside, write_set_aside
 from scatterfit.protocol.spec import RunSpec
@@ -49,8 +49,9 @@ async def save_set_aside(worker: WorkerContext, key: RowKey, payload: bytes) -> 
     cache = worker.set_aside_cache
     own_shards = worker.get_shards(worker.claim_manager.own_index)
     is_evaluated_next = round_index == stage.rounds[-1] and list(own_shards) == [shard_index]
+    assert spec.set_aside is not None
     is_cached = is_evaluated_next or (
-        shard_index in own_shards and _fits_cache(spec, len(own_shards))
+        shard_index in own_shards and fits_cache(spec.set_aside, len(own_shards))
     )
     if not is_cached:
         await _upload_payloads(worker, shard_index, {round_index: payload})
@@ -60,10 +61,8 @@ async def save_set_aside(worker: WorkerContext, key: RowKey, payload: bytes) -> 
         await _upload_payloads(worker, shard_index, cache.take_unstored(shard_index))
 
 
-def _fits_cache(spec: RunSpec, shard_count: int) -> bool:
+def fits_cache(plan: SetAsidePlan, shard_count: int) -> bool:
     """Return whether all rounds of that many shards set only a small sample aside."""
-    plan = spec.set_aside
-    assert plan is not None
     size = plan.task_size * plan.round_count * shard_count
     return plan.sample_stride > 1 and size <= MAX_CACHED_SIZE
 
@@ -100,7 +99,7 @@ async def iterate_set_aside(
         return
     round_indices = _list_round_indices(worker.run.spec, stage, shard_index)
     read_count = min(max(MAX_TASK_SIZE // plan.task_size, 1), MAX_READ_COUNT)
-    if _fits_cache(worker.run.spec, 1):  # A round's payload may be under any later key.
+    if fits_cache(plan, 1):  # A round's payload may be under any later key.
         read_count = plan.round_count
     for start in range(0, len(round_indices), read_count):
         indices = round_indices[start : start + read_count]
