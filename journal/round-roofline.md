@@ -79,7 +79,7 @@ a checkpoint. The rest of the budget is unchanged: the worker needs 1,769 MB for
 
 **They are still on the critical path.** One of 437 MB stops the fleet for 6 s (measured). A successor may now repeat merges for 2.5 times a checkpoint's
 transfer time, which is about Young's optimum for one failure per run. The planner then chooses three checkpoints in 96 rounds, where a full-size run had seven.
-The first is small, and the result needs the last, so a checkpoint in the background could save only the middle one: 6 s and $0.003.
+The first is small, and the result needs the last, so a checkpoint in the background could save only the middle one: 6 s and $0.003. That one has [since been dropped](training-costs.md#each-change-by-itself).
 
 | Design, projected | Why it was not built |
 | --- | --- |

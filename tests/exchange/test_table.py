@@ -166,3 +166,15 @@ def test_state_of_another_encoding_is_rejected():
     state, _ = Table(is_quantized=False).exchange.merge_slice(0, None, [], [])
     with pytest.raises(ModelError, match="a payload of 4000 bytes is truncated"):
         Table().exchange.merge_slice(0, state, [], [])
+
+
+@pytest.mark.parametrize("settings", [{"is_quantized": False}, {"sampling_threshold": 1.0}])
+def test_sections_do_not_depend_on_the_blocks_of_a_span(settings, monkeypatch):
+    monkeypatch.setattr(table_exchange, "MAX_BLOCK_VALUE_COUNT", 1000)
+    exchange = Table(**settings).exchange
+    local_update = generate_local_update()
+    sections = []
+    for value_count in (1, 7000, 10**9):
+        monkeypatch.setattr(table_exchange, "SPAN_VALUE_COUNT", value_count)
+        sections.append(exchange.build_sections(INDICES, local_update.__getitem__, 0))
+    assert sections[0] == sections[1] == sections[2]
