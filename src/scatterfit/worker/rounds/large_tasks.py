@@ -19,6 +19,7 @@ from scatterfit.errors import CorruptObjectError, StoreError
 from scatterfit.protocol.outputs import RoundOutputs
 from scatterfit.protocol.sections import Section
 from scatterfit.protocol.topology import Step, Task
+from scatterfit.storage.bodies import BODY_POOL
 from scatterfit.worker.rounds.waiting import QUEUE_CONCURRENCY
 
 Item = TypeVar("Item")
@@ -32,6 +33,8 @@ of the next one that is read during its upload."""
 MAX_STEP_TASK_COUNT = 2
 """One transfers records while the other computes."""
 UPLOAD_POLL_SECONDS = 0.05
+IDLE_BODY_BYTES = 40 << 20
+"""A source releases the downloads of a file together, and its next ones reuse their pages."""
 OWNER_READ_AHEAD_BYTES = 128 << 20
 """The part of `RESERVED_BYTES` that only a scan needs."""
 MAX_READ_AHEAD_FRACTION = 0.5
@@ -70,8 +73,13 @@ class LargeTasks:
 
     @asynccontextmanager
     async def admit_source(self) -> AsyncIterator[None]:
-        async with self._admit_entry(_Entry(Step.KEYS)):
-            yield
+        try:
+            async with self._admit_entry(_Entry(Step.KEYS)):
+                BODY_POOL.max_idle_size = IDLE_BODY_BYTES
+                yield
+        finally:
+            if not any(entry.step is Step.KEYS for entry in self._admitted):
+                BODY_POOL.release_memory()
 
     async def run_reader(
         self,
