@@ -4,7 +4,5 @@ Models that tested the sampled job, and its full-size runs, left these findings.
 
 | Finding | State |
 | --- | --- |
-| The bill of a run that is cancelled in its join has too little storage | Seen by a tester, and in [the join's benchmark](../label-join.md) |
 | After a rollback, a chain of an earlier release trained one row more than expected | Seen once, and not confirmed |
-| A join worker of 1,024 MB ran out of memory after takeovers | Seen in [a full-size run](../sampled-full-size-runs.md), which continued on larger workers. The cause is not confirmed |
 | A warm start in `tests/faults/test_working_sets.py`, case `deepfm-34`, did not succeed | Seen once, at a load average of 70 on 32 cores. Fifteen repeats passed. The assertion now prints the reason |
