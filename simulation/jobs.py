@@ -97,7 +97,7 @@ def _add_vectors(random: Random, data: Table, has_streams: bool) -> None:
         offsets = range(2 + index, 2 + index + random.choice([1, 3, 9]))
         elements = ", ".join(f"ascii(substr(digest, {offset}, 1)) / 64" for offset in offsets)
         derived[f"vector{index}"] = f"CASE WHEN digest < 'e' THEN [{elements}] END"
-    data["vectors"] = list(derived)
+    data["vectors"] = [*data.get("vectors", []), *derived]
     data["derived"] = data.get("derived", {}) | {"digest": digest} | derived
 
 
