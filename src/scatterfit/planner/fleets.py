@@ -36,6 +36,7 @@ from scatterfit.planner.lookups import (
 from scatterfit.planner.steps import FleetModel, sum_seconds
 from scatterfit.protocol.control import Fleet
 from scatterfit.protocol.stages import StageSpec
+from scatterfit.protocol.usage import count_snapshots
 from scatterfit.worker.liveness.hosts import PROBE_SECONDS
 
 WORKER_COUNTS = (2, 4, 8, 12, 16, 24, 32, 48, 64, 100, 150, 200, 300)
@@ -127,6 +128,8 @@ def _predict_fleet(
         + join.relaunched_count,
         gb_seconds=billed_seconds * workers.memory_mb / 1024,
     )
+    invocation_usd = compute_cost(usage).total / usage.invocation_count
+    usage.requests.put += round(usage.invocation_count * count_snapshots(invocation_usd))
     peak_bytes = RUNTIME_BYTES + join.peak_bytes + TABLE_MEMORY_FACTOR * table_bytes
     return FleetPrediction(
         stage=name,

@@ -23,7 +23,8 @@ from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
 from scatterfit.worker.liveness.supervisor import CORE_WORKER_COUNT
-from scatterfit.worker.rounds.large_tasks import TASK_MEMORY_FACTOR, get_max_task_size
+from scatterfit.worker.rounds.large_tasks import OWNER_READ_AHEAD_BYTES, TASK_MEMORY_FACTOR, get_max_task_size
+from scatterfit.worker.rounds.slow_sources import MAX_CHECKED_SHARD_COUNT
 
 MIN_TASK_SIZE_LIMIT = 32 << 20
 """What a worker without any free memory gets, so that the planner can report its shortage."""
@@ -46,7 +47,7 @@ STEP_NAME = "join"
 
 # Measured on the calibration machine. See journal/join-cost.md.
 SOURCE_SECONDS_PER_RECORD = 90e-9
-OWNER_SECONDS_PER_RECORD = 40e-9
+OWNER_SECONDS_PER_RECORD = 70e-9
 PARQUET_SECONDS_PER_BYTE = 2e-9
 TEXT_SECONDS_PER_BYTE = 7e-9
 FILE_SECONDS = 9e-3
@@ -58,8 +59,8 @@ SCAN_BYTES = 150 << 20
 LINK_UTILIZATION = 0.9
 MAX_TRANSFER_DELAY_SECONDS = 0.5
 """The slowest of many short transfers is far slower than their mean, but long ones even out."""
-HOST_BOUND_FRACTION = 0.7
-"""The part of a task that a slow host prolongs. The rest is limited by the link."""
+MAX_CHECKED_DELAY_SECONDS = 15.0
+"""What uneven hosts add to a phase whose slow sources get successors, with their slow uploads."""
 BARRIER_SECONDS = 0.5
 """From the last output of a phase to the poll that finds it."""
 
@@ -71,11 +72,14 @@ class _JoinFleetModel(FleetModel):
 
 
 class _MeanFleetModel(FleetModel):
-    """Gives the times of a typical worker instead of those of the slowest."""
+    """Gives the times of a worker whose CPU takes `slowdown` times as long as a typical one's."""
 
-    def __init__(self, environment: Environment, fleet: Fleet, grid: Grid) -> None:
+    def __init__(
+        self, environment: Environment, fleet: Fleet, grid: Grid, slowdown: float = 1.0
+    ) -> None:
         super().__init__(environment, fleet, grid)
         self._max_deviation = 0.0
+        self._cpu_time_factor *= slowdown
 
     def estimate_slowest_transfer_time(self, size: float) -> float:
         return self.estimate_transfer_time(size) / LINK_UTILIZATION
@@ -147,9 +151,13 @@ def predict_join(
 
     def list_owner_steps(fleet: FleetModel) -> list[Step]:
         key_grid = create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT)
+        compute = fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * owner_seconds)
+        ahead_seconds = fleet.estimate_transfer_time(min(OWNER_READ_AHEAD_BYTES, key_size / 2))
+        ahead_seconds = min(ahead_seconds, compute.seconds / fleet.worker_shard_count)
+        hidden_seconds = (fleet.worker_shard_count - 1) * ahead_seconds
         return [
             *list_read_steps(fleet, key_grid, key_size, True),
-            fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * owner_seconds),
+            compute._replace(seconds=compute.seconds - hidden_seconds),
             fleet.estimate_write(STEP_NAME, count, reply_size),
         ]
 
@@ -193,6 +201,9 @@ def predict_phases(
     grid = create_grid(stage.shard_count or 1)
     fleet = _JoinFleetModel(environment, limits, grid)
     mean_fleet = _MeanFleetModel(environment, limits, grid)
+    slowdown = _estimate_slowest_host(environment, limits.worker_count)
+    slow_fleet = _MeanFleetModel(environment, limits, grid, slowdown)
+    has_successors = stage.has_phases and fleet.worker_shard_count <= MAX_CHECKED_SHARD_COUNT
     steps: list[Step] = []
     unbilled_seconds = 0.0
     next_fleets = [*[fleet] * (len(phases) - 1), last_fleet]
@@ -200,7 +211,13 @@ def predict_phases(
         phase_steps = list_steps(fleet)
         mean_seconds = sum_seconds(list_steps(mean_fleet))
         if stage.worker_count:
-            phase_steps.append(_estimate_host_delay(fleet, mean_seconds, sum_seconds(phase_steps)))
+            # A slow host prolongs only what its CPU limits. Thieves take all but its last task.
+            delay_seconds = sum_seconds(list_steps(slow_fleet)) - mean_seconds
+            delay_seconds /= max(1, fleet.worker_shard_count - 1)
+            if has_successors and list_steps is phases[0]:
+                delay_seconds = min(delay_seconds, MAX_CHECKED_DELAY_SECONDS)
+            added_seconds = mean_seconds + delay_seconds - sum_seconds(phase_steps)
+            phase_steps.append(Step(STEP_NAME, max(0.0, added_seconds)))
         steps += phase_steps
         if stage.has_phases:
             idle_seconds = sum_seconds(phase_steps) + BARRIER_SECONDS - mean_seconds
@@ -209,14 +226,9 @@ def predict_phases(
     return steps, unbilled_seconds
 
 
-def _estimate_host_delay(fleet: FleetModel, mean_seconds: float, slowest_seconds: float) -> Step:
-    """Return what uneven hosts add to `slowest_seconds`. Stealing leaves only one task's delay."""
-    environment = fleet.environment
-    if environment.core_count and environment.config.host_speeds == "even":
-        return Step(STEP_NAME, 0.0)
-    slowdown = estimate_slowest_host(fleet.fleet.worker_count)
-    delay_seconds = HOST_BOUND_FRACTION * (slowdown - 1) * mean_seconds / fleet.worker_shard_count
-    return Step(STEP_NAME, max(0.0, mean_seconds + delay_seconds - slowest_seconds))
+def _estimate_slowest_host(environment: Environment, worker_count: int) -> float:
+    is_even = environment.core_count and environment.config.host_speeds == "even"
+    return 1.0 if is_even else estimate_slowest_host(worker_count)
 
 
 def _estimate_phase_change(next_fleet: FleetModel) -> Step:

@@ -4,6 +4,7 @@ An entry has the amount in its key, so one listing gives the run's bill. Its bod
 `UsageSnapshot`, which its writer replaces more often than the key.
 """
 
+import math
 import re
 from contextlib import suppress
 from typing import NamedTuple
@@ -57,6 +58,13 @@ class UsageEntry(NamedTuple):
 def compute_snapshot_step(recorded_usd: float) -> float:
     """Return the USD that a process spends between a snapshot of `recorded_usd` and the next."""
     return max(SNAPSHOT_GROWTH_FRACTION * recorded_usd, MIN_SNAPSHOT_STEP_USD)
+
+
+def count_snapshots(cost_usd: float) -> float:
+    """Return about how many snapshots a process stores until it has spent `cost_usd`."""
+    linear_usd = MIN_SNAPSHOT_STEP_USD / SNAPSHOT_GROWTH_FRACTION
+    growth_count = math.log(max(1.0, cost_usd / linear_usd), 1 + SNAPSHOT_GROWTH_FRACTION)
+    return min(cost_usd, linear_usd) / MIN_SNAPSHOT_STEP_USD + growth_count
 
 
 def estimate_final_cost(recorded_usd: float) -> float:

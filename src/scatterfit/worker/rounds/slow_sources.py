@@ -29,7 +29,7 @@ SLOW_RATIO = 1.45
 """A successor starts about half a task late, so it would not overtake a faster worker."""
 MAX_DOWNLOADING_FRACTION = 0.9
 """A worker that always has a pending download is limited by its link or by a bucket."""
-MAX_SHARD_COUNT = 2
+MAX_CHECKED_SHARD_COUNT = 2
 """Of a worker. If it has more, thieves relieve it as soon as a successor would."""
 
 
@@ -41,7 +41,7 @@ class SpeedCheck:
         self._scope = scope
         self._rows = rows
         is_launched = not (worker.invocation.elapsed_seconds or worker.supervisor.control.phase)
-        has_few_shards = len(worker.get_shards(worker.claim_manager.own_index)) <= MAX_SHARD_COUNT
+        has_few_shards = len(worker.get_shards(worker.claim_manager.own_index)) <= MAX_CHECKED_SHARD_COUNT
         self._is_due = worker.stage.spec.has_phases and is_launched and has_few_shards
         self._has_successor = False
 
