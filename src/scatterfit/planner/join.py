@@ -23,7 +23,11 @@ from scatterfit.protocol.stages import StageKind, StageSpec
 from scatterfit.protocol.topology import MAX_DIRECT_KEY_SHARD_COUNT
 from scatterfit.protocol.topology import Step as TaskStep
 from scatterfit.worker.liveness.supervisor import CORE_WORKER_COUNT
-from scatterfit.worker.rounds.large_tasks import OWNER_READ_AHEAD_BYTES, TASK_MEMORY_FACTOR, get_max_task_size
+from scatterfit.worker.rounds.large_tasks import (
+    OWNER_READ_AHEAD_BYTES,
+    TASK_MEMORY_FACTOR,
+    get_max_task_size,
+)
 from scatterfit.worker.rounds.slow_sources import MAX_CHECKED_SHARD_COUNT
 
 MIN_TASK_SIZE_LIMIT = 32 << 20

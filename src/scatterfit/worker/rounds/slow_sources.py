@@ -41,7 +41,9 @@ class SpeedCheck:
         self._scope = scope
         self._rows = rows
         is_launched = not (worker.invocation.elapsed_seconds or worker.supervisor.control.phase)
-        has_few_shards = len(worker.get_shards(worker.claim_manager.own_index)) <= MAX_CHECKED_SHARD_COUNT
+        has_few_shards = (
+            len(worker.get_shards(worker.claim_manager.own_index)) <= MAX_CHECKED_SHARD_COUNT
+        )
         self._is_due = worker.stage.spec.has_phases and is_launched and has_few_shards
         self._has_successor = False
 
