@@ -6,8 +6,8 @@ At full size, with 5 billion rows in 29,500 files, the [join](label-join.md) too
 exchanged 72 GB of keys with 249,000 GETs. The whole job may cost $0.45, so the aim was $0.10 and 40 s. A placeholder row id also sent all
 its copies to one owner, which ran out of memory: 130M copies cost five times the bill, and 400M failed the run.
 
-**The aim is missed.** The join now simulates at $0.16 in 59 s, or $0.19 in 39 s, where it took $0.26 for 53 s. Dollars are list prices.
-Measured figures are from three cores of a machine with a load of 55 to 70 on 32 cores, so their CPU times are high and noisy.
+**The aim is missed.** The changes below took the simulated join from $0.26 for 53 s to $0.16 in 59 s, or $0.19 in 39 s, and
+[later ones](join-on-uneven-hosts.md) to $0.14 in 55 s. Dollars are list prices. Measured figures are from three cores of a machine with a load of 55 to 70 on 32 cores, so their CPU times are high and noisy.
 
 ## The roofline
 
@@ -170,10 +170,4 @@ time includes the slowest of the fleet's hosts, and its bill the typical one.
 - Under `chaos`, tasks of 230 MB peaked at 947 MB, probably because the tracebacks of failed requests held their bodies. A worker that is short
   of memory now collects garbage before a task. One run each then had 703 MB, and 906 MB with tasks of 340 MB, and the exact counts.
 
-## What remains
-
-In the order of their projected gains: fewer heartbeats, usage records and control polls for small workers ($0.02); an owner that downloads its next task while it computes ($0.004); and
-hashing ids directly from Parquet pages, which saves three copies or 25 ns ($0.004).
-
-The slowest source still sets the time, which smaller source tasks would shorten. The core workers still run when the next phase starts,
-so up to eight of its workers have a cold start.
+[The join on uneven hosts](join-on-uneven-hosts.md) continues from the full-size runs of this design, and lists what remains.

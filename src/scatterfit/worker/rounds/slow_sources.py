@@ -1,4 +1,4 @@
-"""Starts a second attempt of a source on a slow host within seconds. See journal/join-cost.md.
+"""Starts a second attempt of a source on a slow host. See journal/join-on-uneven-hosts.md.
 
 A phase lasts as long as its slowest source, which cannot be divided without more requests of every
 owner. So a slow worker starts its successor early, and both run until one has stored the output.
