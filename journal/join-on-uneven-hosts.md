@@ -32,7 +32,7 @@ From the reports of those runs (measured). A second of a worker counts for the f
 | Relays, answers and the commit | 133 | 121 | Downloads of logs that nobody used |
 | The first contribution starts | 138 | 126 | The launch took 2 s, and the pull 3 s, in which some workers needed 2.5 s to list their first keys |
 
-The reports showed one thing that no simulation had. The second and third phases downloaded 17 and 20 GB more than existed, because each worker
+The reports showed one thing that no simulation had. The second and third phases downloaded 16 and 19 GB more than existed, because each worker
 [prefetched the logs of its stored sources](bugs/join-downloads-logs-of-stored-sources.md). The simulation had the same bug, but too small a read-ahead to matter.
 
 ## What changed
@@ -42,7 +42,7 @@ workers, on a machine with a load of 40 to 65 on 32 cores, so CPU times vary by 
 
 | Change | Its own gain |
 | --- | --- |
-| No prefetch of sources | The owners' phase took 9.4 and 9.9 s instead of 10.8 and 11.3, with 67 to 131 MB less (measured). At full size it saves 20 GB |
+| No prefetch of sources | The owners' phase took 9.4 and 9.9 s instead of 10.8 and 11.3, with 67 to 131 MB less (measured). At full size it saves up to 19 GB |
 | A worker outside the core checks for changes every 6 s. In a phase, heartbeats start at their longest interval. A planned launch passes on its listing of the usage | With the line above, on 197 workers: 101,300 → 87,800 GETs, 5,930 → 5,060 PUTs and listings, $0.175 → $0.163 (simulated, even hosts) |
 | The logs are downloaded in order | None by itself on real workers. 41.1 → 36.6 s and $0.163 → $0.157 (simulated, even hosts) |
 | Two files are ahead instead of one, and the events are parsed first | With the line above, a scan whose link needs 15.5 s took 17.8 s instead of 19.2 (measured) |
@@ -61,7 +61,7 @@ A worker's link allows 280 ns per row. So the CPU now has a margin of 40% on thi
 | Python, in all threads | 38 |
 | NumPy and copies | 20 |
 | The HTTP client's threads | 30 |
-| Page faults, locks, and the events' JSON | 35 |
+| The rest, such as page faults, locks and the events' JSON | 35 |
 
 ## The slowest source
 
@@ -86,16 +86,16 @@ A worker that waits for a bucket always has a download, so it repeats nothing. S
 | 50 | 275 | 120, 118 | 0.137 | 133, 115 | 0.139 |
 
 With three or more sources, thieves gain as much, so such a worker does not check. What remains of the tail is mostly uploads, which the recorded hosts slow
-by up to three times. With one input bucket of 100 MB/s, the join takes 152 s and $0.218, where it took 160 s and $0.262.
+by up to three times. With one input bucket of 100 MB/s, the join takes 152 s and $0.218, of which that bucket needs 120 s.
 
 ## The result
 
-Simulated with 275 ns per row, which is 1.4 times this machine's. The recorded speeds have two to four seeds.
+Simulated with 275 ns per row, which is 1.4 times this machine's. The recorded speeds have two to four seeds. Before is commit dd61bd5c.
 
 | Workers | Even hosts, before | Even hosts | Recorded speeds, before | Recorded speeds | The planner |
 | --- | --- | --- | --- | --- | --- |
-| 197 | 42 s, $0.175 | 37 s, $0.157 | 62 s, $0.190 | 52 to 56 s, $0.175 | 62 s, $0.188 |
-| 99 | 65 s, $0.160 | 55 s, $0.137 | | 74 to 77 s, $0.151 | 86 s, $0.158 |
+| 197 | 42 s, $0.175 | 37 s, $0.157 | 59 to 78 s, $0.189 | 52 to 56 s, $0.175 | 62 s, $0.188 |
+| 99 | 65 s, $0.155 | 55 s, $0.137 | 87 to 93 s, $0.167 | 74 to 77 s, $0.151 | 86 s, $0.158 |
 | 66 | | 74 s, $0.128 | | 94 to 107 s, $0.140 | 107 s, $0.148 |
 | 50 | | 93 s, $0.126 | | 116 to 122 s, $0.137 | 126 s, $0.143 |
 

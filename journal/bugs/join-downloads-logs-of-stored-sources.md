@@ -1,6 +1,6 @@
 # Workers of the join downloaded the logs of stored sources
 
-**Found by:** the reports of two full-size runs, whose phases after the first had downloaded 17 and 20 GB more than the sources had stored.
+**Found by:** the reports of two full-size runs, whose phases after the first had downloaded 16 and 19 GB more than the sources had stored.
 
 **Symptom:** The owners' peaks ranged from 761 to 973 of 1,024 MB for equal tasks. In an earlier run without phases, a worker ran out of
 memory after takeovers.
