@@ -44,7 +44,7 @@ workers, on a machine with a load of 40 to 65 on 32 cores, so CPU times vary by 
 | --- | --- |
 | No prefetch of sources | The owners' phase took 9.4 and 9.9 s instead of 10.8 and 11.3, with 67 to 131 MB less (measured). At full size it saves up to 19 GB |
 | A worker outside the core checks for changes every 6 s. In a phase, heartbeats start at their longest interval. A planned launch passes on its listing of the usage | With the line above, on 197 workers: 101,300 → 87,800 GETs, 5,930 → 5,060 PUTs and listings, $0.175 → $0.163 (simulated, even hosts) |
-| The logs are downloaded in order | None by itself on real workers. 41.1 → 36.6 s and $0.163 → $0.157 (simulated, even hosts) |
+| The logs are downloaded in order | None by itself on real workers. 43.3 → 36.6 s and $0.165 → $0.157 (simulated, even hosts) |
 | Two files are ahead instead of one, and the events are parsed first | With the line above, a scan whose link needs 15.5 s took 17.8 s instead of 19.2 (measured) |
 | Batches of 140,000 instead of 60,000 rows | 249 → 188 and 209 ns of CPU per row (measured by `perf`, one and two runs) |
 | The buffers of downloads are reused | 7 ns of page faults per row (measured by `perf`) |
