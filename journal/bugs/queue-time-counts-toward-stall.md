@@ -29,7 +29,7 @@ each other would then postpone a real stall for ever.
 
 Until the timing of requests changed, seed 70001837 of the simulator showed this. It has a quota of 2 for four workers, and every write of the store's clock fails for 480 s. Workers replace each other before their own timeout,
 and a client sees `running` 407 s after the last progress, where 330 s are promised. The run then succeeds with the right model.
-No cause was traced or fix tried, and `tests/simulation/test_combined_histories.py` expects that seed to fail.
+No cause was traced or fix tried, and `tests/simulation/test_combined_histories.py` expects those faults to fail with other timings, as 3 of 40 do.
 
 **Fixed:** In seed 70002589, that took 382 s. The first copy of a restart's control record was deleted, and `read_stall_time` dated a restart without that copy to the
 present, so its grace never ended. It now reads the backup. With the faults of that seed, 4 of 13 simulated histories were late before, and none is now.

@@ -38,4 +38,4 @@ fail.
 
 Until the timing of requests changed, seed 68003618 of the simulator showed this delay after an outage. The watchdog restarted the dead fleet 38 s after its last progress, and no worker
 started. A client that attached 14 s later saw `running` at its first poll, 2 s past the bound, and recorded the stall a second after that. No fix
-was tried, and `tests/simulation/test_combined_histories.py` expects that seed to fail.
+was tried, and `tests/simulation/test_combined_histories.py` expects those faults to fail with other timings, as 5 of 40 do.
