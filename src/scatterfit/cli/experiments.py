@@ -6,11 +6,12 @@ from typing import TYPE_CHECKING, Annotated
 import typer
 
 import scatterfit
-from scatterfit.cli.application import JsonOption, PlatformOption, app, parse_streams
+from scatterfit.cli.application import JsonOption, PlatformOption, app, parse_lookups, parse_streams
 from scatterfit.cli.display import print_json, print_table
 from scatterfit.cli.serving import (
     CutoffOption,
     InputArgument,
+    LookupsOption,
     NoFilterOption,
     QuotingOption,
     SegmentsOption,
@@ -41,6 +42,7 @@ def compare_models(
     group: GroupOption = None,
     segments: SegmentsOption = None,
     streams: StreamsOption = None,
+    lookups: LookupsOption = None,
     label_cutoff: CutoffOption = None,
     skips_filter: NoFilterOption = False,
     trust_code: TrustOption = False,
@@ -55,6 +57,7 @@ def compare_models(
         group=group,
         segments=segments or None,
         events=parse_streams(streams or []),
+        lookups=parse_lookups(lookups),
         label_cutoff=label_cutoff,
         apply_filter=not skips_filter,
         quoting=quoting,

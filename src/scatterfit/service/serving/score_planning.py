@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_left
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from itertools import accumulate
 from typing import NamedTuple
 
@@ -14,6 +14,7 @@ from scatterfit.config.model import MAX_SHARD_COUNT, ResolvedTraining
 from scatterfit.config.section import extend_section
 from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.input_files import FileRange, InputFile
+from scatterfit.core.lookups import LookupRows
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.dataset import Dataset, describe_files
@@ -21,15 +22,20 @@ from scatterfit.data.features.columns import get_columns, get_features
 from scatterfit.data.features.profile_checks import ShiftDetector
 from scatterfit.data.formats.interface import Layout, RowRequest
 from scatterfit.data.reader import RangeReader
-from scatterfit.data.schema import list_job_steps
+from scatterfit.data.schema import list_job_steps, list_lookup_columns
 from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.models.interface.family import get_row_options, load_family
 from scatterfit.models.serving.export import ModelDescription
+from scatterfit.models.serving.lookup_tables import read_listed_table
 from scatterfit.models.serving.score_parts import create_schema, list_kept_batches, measure_row_size
 from scatterfit.models.serving.serving_input import ListedFiles
 from scatterfit.planner.choice import MEMORY_STEPS_MB
 from scatterfit.planner.environment import Environment
+from scatterfit.preparation.lookups.loading import TableSizeError
+from scatterfit.preparation.lookups.reading import create_table_config
+from scatterfit.preparation.lookups.sources import add_tables
+from scatterfit.preparation.lookups.spec import LookupInput
 from scatterfit.service.serving.added_types import add_expression_types
 from scatterfit.service.serving.kept_instants import mark_instants
 from scatterfit.service.serving.store_access import StoredExport
@@ -52,25 +58,39 @@ BASE_MEMORY_MB = 560
 """The libraries, the downloads, the smallest prefetch buffer and one part."""
 EXPRESSION_MEMORY_MB = 150
 PYTORCH_MEMORY_MB = 800
+TABLE_MEMORY_RATIO = 2.5
+"""The peak while a lookup table is read and sorted, relative to its size afterwards."""
+MAX_TABLE_SIZE = 4 << 30
+TABLE_BYTES_PER_SECOND = 150e6
 
 
 class InputSample(NamedTuple):
     dataset: Dataset
     schema: bytes
     part_row_count: int
+    tables: dict[str, LookupInput]
 
 
 def sample_input(
-    description: ModelDescription, config: DataConfig, listed: ListedFiles
+    description: ModelDescription,
+    config: DataConfig,
+    listed: ListedFiles,
+    listed_tables: Mapping[str, ListedFiles],
 ) -> InputSample:
     """Read the first rows of a few files, which refuses most unusable inputs before the run."""
     files = tuple(file for file in listed.files if file.size)
     if not files:
         raise InvalidInputError(f"{describe_files(listed.files)}: the input is empty (no rows)")
-    config = replace(config, table_schemas=listed.table_schemas)
+    table_schemas = dict(listed.table_schemas)
+    for table in listed_tables.values():
+        table_schemas |= table.table_schemas
+    config = replace(config, table_schemas=table_schemas)
+    loaded = {name: _load_table(config, name, table) for name, table in listed_tables.items()}
     config = add_expression_types(config, get_features(config).kept_names, files, listed.source)
     columns = get_columns(config, get_row_options(description.model))
-    reader = RangeReader(files, RowRequest(config, columns, True, reads_heads=True), listed.source)
+    request = RowRequest(config, columns, True, reads_heads=True)
+    request = add_tables(request, {name: rows for name, (_, rows) in loaded.items()})
+    reader = RangeReader(files, request, listed.source)
 
     def sample_file(index: int) -> tuple[int, Layout, RowBatch]:
         cursor = reader.open_cursor(FileRange(index, 0, 0))
@@ -100,21 +120,53 @@ def sample_input(
     ]
     schema = create_schema(description, get_features(config).kept_names, kept)
     row_size = measure_row_size(schema, kept) + 8 * len(config.label_names)
-    return InputSample(dataset, schema.serialize().to_pybytes(), math.ceil(PART_SIZE / row_size))
+    tables = {name: table for name, (table, _) in loaded.items()}
+    return InputSample(
+        dataset, schema.serialize().to_pybytes(), math.ceil(PART_SIZE / row_size), tables
+    )
+
+
+def _load_table(
+    config: DataConfig, name: str, listed: ListedFiles
+) -> tuple[LookupInput, LookupRows]:
+    """Read a table as each worker will, which refuses an unusable one before the run."""
+    column_names = list_lookup_columns(config, has_label=False)[name]
+    try:
+        rows = read_listed_table(config, name, column_names, listed, max_size=MAX_TABLE_SIZE)
+    except TableSizeError:
+        raise InvalidInputError(
+            f"data.lookups.{name}: each worker of score holds the table, but its columns "
+            f"{column_names} exceed the limit of {MAX_TABLE_SIZE >> 20:,} MB; select the table's "
+            "rows that the input needs, or use predict on a machine with enough memory"
+        ) from None
+    table = LookupInput(
+        files=tuple(listed.files),
+        config=create_table_config(config, name, column_names),
+        requires_times=False,
+        column_names=tuple(column_names),
+        decoded_size=rows.size,
+        time_kind=rows.time_kind,
+    )
+    return table, rows
 
 
 def plan_scoring(
-    job: Job, export: StoredExport, dataset: Dataset, environment: Environment
+    job: Job, export: StoredExport, sample: InputSample, environment: Environment
 ) -> tuple[PlannedJob, tuple[int, ...]]:
     """Return `job` with the export's tables and its workers, and `ScoringSpec.shard_offsets`.
 
     For no deadline does a worker spend more than half of its time on its start.
     """
     description = export.description
+    dataset = sample.dataset
+    table_size = sum(table.decoded_size for table in sample.tables.values())
     training = extend_section(description.training, ResolvedTraining, shard_count=1, round_count=1)
-    memory_mb = _choose_memory(job, export, dataset, environment)
+    memory_mb = _choose_memory(job, export, dataset, table_size, environment)
     seconds = _estimate_seconds(description, training, dataset, memory_mb, environment)
-    load_seconds = sum(file.size for file in export.files) / environment.bytes_per_second
+    load_size = sum(file.size for file in export.files) + sum(
+        t.size for t in sample.tables.values()
+    )
+    load_seconds = load_size / environment.bytes_per_second + table_size / TABLE_BYTES_PER_SECOND
     cheapest_count = math.sqrt(FOLLOWING_COST * seconds / (START_SECONDS + load_seconds))
     timely_count = seconds / max(DEADLINE_FRACTION * job.limits.deadline_seconds - load_seconds, 1)
     timely_count = min(timely_count, seconds / (START_SECONDS + load_seconds))
@@ -163,19 +215,20 @@ def divide_files(files: Sequence[InputFile], shard_count: int) -> tuple[int, ...
 
 
 def _choose_memory(
-    job: Job, export: StoredExport, dataset: Dataset, environment: Environment
+    job: Job, export: StoredExport, dataset: Dataset, table_size: int, environment: Environment
 ) -> int:
-    """Each worker holds the whole export."""
+    """Each worker holds the whole export, and lookup tables of `table_size` bytes."""
     model_size = sum(file.size for file in export.files)
-    size = model_size + dataset.layout.decoded_size
+    size = model_size + dataset.layout.decoded_size + TABLE_MEMORY_RATIO * table_size
     required_mb = BASE_MEMORY_MB + math.ceil(size / 2**20)
     required_mb += EXPRESSION_MEMORY_MB * bool(list_job_steps(dataset.config, has_label=False))
     required_mb += PYTORCH_MEMORY_MB * (not load_family(export.description.model).has_fast_import)
     sizes = sorted(environment.memory_sizes_mb) or MEMORY_STEPS_MB
     memory_mb = job.workers.memory_mb or next((mb for mb in sizes if mb >= required_mb), sizes[-1])
     if memory_mb < required_mb - BASE_MEMORY_MB / 3:
+        tables = f" and tables of {table_size / 2**20:,.0f} MB" if table_size else ""
         raise InvalidJobError(
-            f"each worker holds the export of {model_size / 2**20:,.0f} MB, so it needs about "
-            f"{required_mb} MB, but workers.memory_mb is {memory_mb}"
+            f"each worker holds the export of {model_size / 2**20:,.0f} MB{tables}, so it needs "
+            f"about {required_mb} MB, but workers.memory_mb is {memory_mb}"
         )
     return memory_mb
