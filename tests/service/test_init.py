@@ -327,3 +327,34 @@ def test_stream_keeps_its_spelling_of_the_key_and_a_label_column_shows_outcomes(
     job = tomllib.loads(scatterfit.init("rows", "clicked", events={"ordered": "orders"}))
     assert job["data"]["events"]["ordered"]["key"] == "IMPRESSION_ID"
     assert "stay_ms" not in job["data"]["numeric"]
+
+
+def write_lookup_inputs():
+    rows = generate_rows().assign(user_id=np.arange(2000) % 50)
+    rows.to_parquet("rows.parquet")
+    ads = pd.DataFrame({"id": range(9), "brand": list("abcabcabc"), "price": np.arange(9) / 2})
+    ads.assign(created_at=pd.Timestamp("2026-01-01")).to_csv("ads.csv", index=False)
+    times = pd.to_datetime(["2026-02-01"] * 50 + ["2026-03-01 00:10"] * 50, format="ISO8601")
+    users = pd.DataFrame({"user_id": np.arange(100) % 50, "tier": np.arange(100) % 3})
+    users.assign(updated_at=times).to_parquet("users.parquet")
+
+
+def test_job_joins_lookup_tables():
+    write_lookup_inputs()
+    tables = {"ads": "ads.csv", "profile": "users.parquet"}
+    text = scatterfit.init("rows.parquet", "clicked", lookups=tables)
+    data = (job := tomllib.loads(text))["data"]
+    assert data["lookups"]["ads"]["keys"] == {"adId": "id"}
+    assert data["lookups"]["profile"]["keys"] == {"user_id": "user_id"}
+    assert "time" not in data["lookups"]["ads"]
+    assert (data["time"], data["lookups"]["profile"]["time"]) == ("seen_at", "updated_at")
+    assert data["categorical"][-2:] == ["ads.brand", "profile.tier"]
+    assert data["numeric"][-1] == "ads.price"
+    assert "'ads.created_at'" in text
+    assert {lookup.match_rate for lookup in scatterfit.train_reference(job).lookups.values()} == {1}
+
+
+def test_lookup_without_an_evident_key_is_refused():
+    write_lookup_inputs()
+    with pytest.raises(InvalidInputError, match=r"ads\.csv: .* data\.lookups\.offer\.keys"):
+        scatterfit.init("rows.parquet", "clicked", lookups={"offer": "ads.csv"})

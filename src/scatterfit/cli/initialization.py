@@ -5,7 +5,7 @@ from typing import Annotated
 import typer
 
 import scatterfit
-from scatterfit.cli.application import PlatformOption, app, parse_streams
+from scatterfit.cli.application import PlatformOption, app, parse_lookups, parse_streams
 
 
 @app.command("init")
@@ -23,8 +23,14 @@ def print_first_job(
             "--events", metavar="LABEL=INPUT", help="Join a label's event stream. Repeatable."
         ),
     ] = None,
+    tables: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--lookup", metavar="NAME=INPUT", help="Join a table by the rows' NAME_id. Repeatable."
+        ),
+    ] = None,
     platform: PlatformOption = None,
 ) -> None:
     """Print a job file that trains on INPUT. Review its columns before you train."""
-    events = parse_streams(streams or [])
-    print(scatterfit.init(source, label, events=events, platform=platform), end="")
+    events, lookups = parse_streams(streams or []), parse_lookups(tables)
+    print(scatterfit.init(source, label, events=events, lookups=lookups, platform=platform), end="")

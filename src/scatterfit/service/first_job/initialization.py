@@ -33,6 +33,7 @@ def init(
     label: str | None = None,
     *,
     events: Mapping[str, PathLike | Sequence[PathLike]] | None = None,
+    lookups: Mapping[str, PathLike | Sequence[PathLike]] | None = None,
     platform: PlatformSource = None,
 ) -> str:
     """Return the text of a job file that trains on `source`, in the notation of `data.train`.
@@ -40,13 +41,15 @@ def init(
     `label` is a column, and `events` has the event stream of each further label. Without either,
     the label is the column `label`. The columns are those of the largest file, or of the table's
     current schema. Those that a sample of the other files lacks are in `data.optional_columns`.
+    `lookups` has the tables of `data.lookups` by name, such as `item` for the rows' `item_id`.
     """
-    events = events or {}
+    events, lookups = events or {}, lookups or {}
     label_column = None if label in events else label or (None if events else "label")
-    tables = [{"data": {"train": _list_paths(paths)}} for paths in (source, *events.values())]
+    inputs = (source, *events.values(), *lookups.values())
+    tables = [{"data": {"train": _list_paths(paths)}} for paths in inputs]
     patterns = [pattern for table in tables for pattern in load_job(table).data.train]
     with open_store_access(platform, patterns) as access:
-        rows, *streams = (_list_input(table, label_column or "", access) for table in tables)
+        rows, *others = (_list_input(table, label_column or "", access) for table in tables)
 
         def inspect_table(data: Table) -> SampleFindings | None:
             try:  # Only `deepfm` accepts several labels.
@@ -56,9 +59,13 @@ def init(
             config = replace(config, table_schemas=rows.table_schemas, holdout_fraction=None)
             return inspect_proposal(rows.files, config, access.source)
 
-        _check_disjoint_inputs(rows, streams)
-        descriptions = dict(zip(events, (stream.description for stream in streams), strict=True))
-        return format_first_job(rows.description, label_column, descriptions, inspect_table)
+        _check_disjoint_inputs(rows, others)
+        descriptions = (other.description for other in others)
+        streams = {name: next(descriptions) for name in events}
+        lookup_tables = dict(zip(lookups, descriptions, strict=True))
+        return format_first_job(
+            rows.description, label_column, streams, lookup_tables, inspect_table
+        )
 
 
 def _list_paths(paths: PathLike | Sequence[PathLike]) -> list[str]:
@@ -82,8 +89,9 @@ def _check_disjoint_inputs(rows: _ListedInput, streams: Sequence[_ListedInput]) 
     for stream in streams:
         if shared_names := row_names.intersection(file.name for file in stream.files):
             raise InvalidInputError(
-                f"{rows.description.pattern} also selects the events in {min(shared_names)}; pass "
-                "only the impressions, or write a job file with filters for both"
+                f"{rows.description.pattern} also selects the events or the table in "
+                f"{min(shared_names)}; pass only the impressions, or write a job file with "
+                "filters for both"
             )
 
 

@@ -11,6 +11,7 @@ import tomli_w
 from scatterfit.config.data import CRITEO_FIELD_COUNTS, MAX_FIELD_COUNT
 from scatterfit.data.schema import ColumnFinder, format_names
 from scatterfit.errors import InvalidInputError
+from scatterfit.service.first_job.lookups import choose_key, list_version_times
 from scatterfit.service.first_job.roles import (
     FEATURE_ROLES,
     OUTCOME_ROLE,
@@ -36,6 +37,11 @@ NO_ROW_ID_COMMENT = (
     "# Without data.row_id, holdout_fraction holds out other rows whenever the features\n"
     "# change. To compare variants of this job, set data.row_id or data.holdout.\n"
 )
+VERSION_COMMENT = (
+    "# A row gets the latest version of {} at or before its data.time. Set delay_seconds\n"
+    "# to the time until serving has a version, which for daily snapshots is a day or more.\n"
+)
+NO_VERSION_COMMENT = "# {} has no time, so its values must not depend on the rows' labels.\n"
 ID_PREFIX_NAME = "prefix of the row id"
 COUNTER_DIGIT_COUNT = 3
 CLICK_WINDOW_SECONDS = (-300, 3600)
@@ -63,6 +69,7 @@ def format_first_job(
     rows: DescribedInput,
     label: str | None,
     events: Mapping[str, DescribedInput],
+    lookups: Mapping[str, DescribedInput],
     inspect_table: InspectTable,
 ) -> str:
     """Return the TOML of a job on `rows`. Its labels are the column `label` and `events`."""
@@ -71,7 +78,7 @@ def format_first_job(
     labels = list(events)
     if label is not None:
         if (label_index := ColumnFinder(list(fields), rows.file_name).find_index(label)) is None:
-            return _format_criteo_job(rows, label, data)
+            return _format_criteo_job(rows, label, data, lookups)
         labels.insert(0, fields.pop(list(fields)[label_index]).name)
     data["label"] = labels if len(labels) > 1 else labels[0]
     roles: dict[str, list[str]] = defaultdict(list)
@@ -87,15 +94,54 @@ def format_first_job(
     for name in filter(None, (data.get("row_id"), data.get("time"))):
         _move_column(roles, name, None)
     job: Table = {"data": data | _describe_features(roles, rows)}
+    comments = [_add_lookup(job["data"], roles, rows, *lookup) for lookup in lookups.items()]
     if len(labels) > 1:
         job["model"] = {"type": "deepfm"}
-    return HEADER + _format_comments(data, roles, findings) + tomli_w.dumps(job)
+    return "".join([HEADER, _format_comments(data, roles, findings), *comments, tomli_w.dumps(job)])
 
 
-def _format_criteo_job(rows: DescribedInput, label: str, data: Table) -> str:
+def _add_lookup(
+    data: Table, roles: dict[str, list[str]], rows: DescribedInput, name: str, table: DescribedInput
+) -> str:
+    """Add `table` and its features to `data`, and its other columns to `roles`. Return comments."""
+    fields = table.get_fields()
+    keys = choose_key(name, table.file_name, rows.get_fields(), fields)
+    lookup: Table = {"input": table.pattern, "keys": keys}
+    data.setdefault("lookups", {})[name] = lookup
+    table_roles: dict[str, list[str]] = defaultdict(list)
+    for field in fields.values():
+        if field.name not in keys.values():
+            table_roles[choose_role(field)].append(field.name)
+    key = f"data.lookups.{name}"
+    comments = [NO_VERSION_COMMENT.format(ascii(key))]
+    if time_names := list_version_times(fields):
+        comments = [VERSION_COMMENT.format(ascii(key))]
+        if len(time_names) > 1 or pa.types.is_integer(fields[time_names[0]].type):
+            comments.append(OPEN_TIME_COMMENT.format(ascii(f"{key}.time")))
+        lookup["time"] = time_names[0]
+        _move_column(table_roles, time_names[0], None)
+        if "time" not in data and "events" not in data:
+            data |= _describe_time(rows)
+            comments += [OPEN_TIME_COMMENT.format(ascii("data.time"))] * ("time" not in data)
+            _move_column(roles, data.get("time", ""), None)
+    for option, names in _describe_features(table_roles, table).items():
+        if option == "spellings":
+            data[option] = data.get(option, {}) | {f"{name}.{n}": s for n, s in names.items()}
+        else:
+            data[option] = [*data.get(option, ()), *(f"{name}.{column}" for column in names)]
+    for role, names in table_roles.items():
+        if role not in FEATURE_ROLES:
+            roles[role] += (f"{name}.{column}" for column in names)
+    return "".join(comments)
+
+
+def _format_criteo_job(
+    rows: DescribedInput, label: str, data: Table, lookups: Mapping[str, DescribedInput]
+) -> str:
     """Only Criteo text needs no column that is named `label`."""
     schema = rows.schemas[rows.file_name]
-    if len(schema) == 1 + sum(CRITEO_FIELD_COUNTS) and schema.names[0] in ("0", "1"):
+    is_criteo = len(schema) == 1 + sum(CRITEO_FIELD_COUNTS) and schema.names[0] in ("0", "1")
+    if is_criteo and not lookups:
         return "# Criteo text needs no column names.\n" + tomli_w.dumps({"data": data})
     raise InvalidInputError(
         f"{rows.file_name}: no column is named {label!r}: pass --label with one of "

@@ -66,19 +66,19 @@ def _is_fraction_type(kind: pa.DataType) -> bool:
     return bool(pa.types.is_floating(kind) or pa.types.is_decimal(kind))
 
 
-def _split_words(name: str) -> str:
+def split_words(name: str) -> str:
     return " ".join(_WORD.findall(name)).lower() or name
 
 
 def is_version(field: pa.Field) -> bool:
     """The strings `2.1` and `2.10` of such a column are two values, even in separate files."""
     kind = field.type.value_type if pa.types.is_dictionary(field.type) else field.type
-    return kind in STRING_TYPES and "version" in _split_words(field.name).split()
+    return kind in STRING_TYPES and "version" in split_words(field.name).split()
 
 
 def choose_role(field: pa.Field) -> str:
     """An integer is categorical by default, because binning an identifier loses all of it."""
-    words = _split_words(field.name)
+    words = split_words(field.name)
     kind = field.type
     if kind == SERIALIZED_LIST_TYPE:
         return "serialized lists (split them in data.derived)"
@@ -109,7 +109,7 @@ def choose_role(field: pa.Field) -> str:
 def list_row_ids(fields: Mapping[str, pa.Field]) -> list[str]:
     """Return the columns that may identify a row, the most likely one first."""
     names = [name for name, field in fields.items() if choose_role(field) == ROW_ID_ROLE]
-    return [name for pattern in _ROW_IDS for name in names if pattern.fullmatch(_split_words(name))]
+    return [name for pattern in _ROW_IDS for name in names if pattern.fullmatch(split_words(name))]
 
 
 def may_span_rows(row_id: str) -> bool:
@@ -117,7 +117,7 @@ def may_span_rows(row_id: str) -> bool:
 
     A bare `id` can be a counter of each server, and a request can have several rows.
     """
-    return _ROW_IDS[0].fullmatch(_split_words(row_id)) is None
+    return _ROW_IDS[0].fullmatch(split_words(row_id)) is None
 
 
 def list_times(fields: Mapping[str, pa.Field]) -> list[str]:
@@ -127,4 +127,4 @@ def list_times(fields: Mapping[str, pa.Field]) -> list[str]:
         for name, field in fields.items()
         if choose_role(field) == TIME_ROLE and not pa.types.is_date(field.type)
     ]
-    return [name for name in names if _EVENT_TIME.fullmatch(_split_words(name))] or names
+    return [name for name in names if _EVENT_TIME.fullmatch(split_words(name))] or names
