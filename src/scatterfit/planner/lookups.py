@@ -1,6 +1,6 @@
 """The stage that exchanges large lookup tables: its shards, blocks, time, requests and memory.
 
-The constants were measured on the calibration machine. See journal/lookup-tables.md.
+The constants are fitted to single tasks of the wide job. See journal/lookup-tables.md.
 """
 
 import dataclasses
@@ -35,7 +35,7 @@ from scatterfit.planner.rows import count_heartbeats
 from scatterfit.planner.sizes import PARQUET_RUNTIME_BYTES
 from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step
 from scatterfit.preparation.keyed_exchange import MAX_TASK_INPUT_SIZE
-from scatterfit.preparation.lookups.spec import LookupInput
+from scatterfit.preparation.lookups.spec import THREAD_COUNT, LookupInput
 from scatterfit.protocol.control import Fleet
 from scatterfit.protocol.phases import MAX_LAST_PHASE_WORKER_COUNT
 from scatterfit.protocol.stages import LOOKUP_EXCHANGE, StageKind, StageSpec
@@ -68,9 +68,11 @@ REPLY_COPY_COUNT = 1.6
 
 KEY_SECONDS_PER_ROW = 30e-9
 """For each table and each row of the logs."""
-REQUEST_SECONDS_PER_ROW = 200e-9
+REQUEST_SECONDS_PER_ROW = 350e-9
 """For each table and each selected row."""
-ENCODING_SECONDS_PER_BYTE = 2.5e-9
+REPLY_SECONDS_PER_ROW = 600e-9
+"""For an owner to search and gather a requested key, which mostly waits for cache misses."""
+ENCODING_SECONDS_PER_BYTE = 3e-9
 DECODING_SECONDS_PER_BYTE = 1.5e-9
 """Per decoded byte, with the gather or the concatenation around it."""
 MESSAGE_SECONDS_PER_COLUMN = 50e-6
@@ -233,6 +235,7 @@ def predict_lookups(
 
     source_seconds = estimate_coding(table_size, table_size)
     owner_seconds = estimate_coding(table_size, sizes.replies.decoded_size) + message_seconds
+    owner_seconds += REPLY_SECONDS_PER_ROW * sizes.replies.row_count
     answer_seconds = estimate_coding(sizes.replies.decoded_size, sizes.answer.decoded_size)
 
     def list_source_steps(fleet: FleetModel) -> list[Step]:
@@ -243,7 +246,7 @@ def predict_lookups(
     def list_steps(fleet: FleetModel, size: float, seconds: float, output: float) -> list[Step]:
         return [
             *list_read_steps(fleet, grid, size, True),
-            fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * seconds),
+            fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * seconds, THREAD_COUNT),
             fleet.estimate_write(STEP_NAME, count, output),
         ]
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -22,6 +23,7 @@ from scatterfit.preparation.lookups import creation, exchange
 from scatterfit.preparation.lookups.blocks import BlockPlan
 from scatterfit.preparation.lookups.exchange import LookupExchange
 from scatterfit.preparation.lookups.exchanged_source import ExchangedSource
+from scatterfit.preparation.lookups.messages import Subset, pack_vectors
 from scatterfit.preparation.lookups.row_selection import (
     RowSelector,
     create_selections,
@@ -195,3 +197,22 @@ def test_files_of_a_table_may_differ_in_their_types():
         )
         assert len(set(hashes[[0, 1, 4, 5]])) == 4
         assert hashes[2] == hashes[3] == hashes[5]
+
+
+@pytest.mark.parametrize("kind", [pa.float16(), pa.float32(), pa.float64()])
+def test_vectors_survive_packing_by_only_some_owners(kind):
+    values = [[[9.0], [1.5, -2.0], None, [], [0.25]], [[9.0], None, []], [[9.0], [None, 3.0]]]
+    arrays = [pa.array(v, pa.large_list(pa.float64())).cast(pa.large_list(kind)) for v in values]
+    packed = [pack_vectors(array.slice(1)) for array in arrays]
+    assert [pa.types.is_struct(array.type) for array in packed] == [True, False, False]
+    table = SimpleNamespace(column_names=["vector"], file_format="parquet", time_kind=None)
+    for indices in ([0], [0, 0], [0, 1, 2]):
+        subsets = (
+            Subset(np.ones((len(a), 3), np.int64), np.full(len(a), 2), [a])
+            for a in map(packed.__getitem__, indices)
+        )
+        block = Subset.decode_parts([subset.encode_rows() for subset in subsets]).select_block(0)
+        rows = Subset.decode_parts([block.encode_rows()]).create_table("item", table)
+        expected = [value for index in indices for value in values[index][1:]]
+        actual = rows.take_columns(np.arange(len(expected)))["vector"]
+        assert (actual.type, actual.to_pylist()) == (arrays[0].type, expected)

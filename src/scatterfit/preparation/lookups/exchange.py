@@ -4,8 +4,10 @@ It decides no row's version. Readers do, with the same search as in a whole tabl
 depends on neither the shard count nor the blocks. See docs/design/lookups.md.
 """
 
+import threading
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from itertools import groupby, pairwise
+from functools import partial
+from itertools import groupby
 from typing import cast
 
 import msgspec
@@ -17,18 +19,23 @@ from scatterfit.core.rows import RowBatch
 from scatterfit.data.lookups.keys import HIGH, Integers
 from scatterfit.data.profile.lookups import check_match_rate
 from scatterfit.data.schema import list_lookup_columns
+from scatterfit.data.sources.reading import map_ahead
 from scatterfit.errors import InvalidInputError
 from scatterfit.preparation.keyed_exchange import Split
 from scatterfit.preparation.lookups.blocks import BlockOrigin
 from scatterfit.preparation.lookups.loading import (
     TableDecoder,
-    TableRows,
     concatenate_columns,
     concatenate_rows,
     describe_key,
     index_rows,
 )
-from scatterfit.preparation.lookups.messages import Subset, decode_table_rows, encode_table_rows
+from scatterfit.preparation.lookups.messages import (
+    Subset,
+    decode_table_rows,
+    encode_table_rows,
+    pack_vectors,
+)
 from scatterfit.preparation.lookups.reading import TableOrigin, name_lookup
 from scatterfit.preparation.lookups.requests import (
     COUNT,
@@ -41,7 +48,7 @@ from scatterfit.preparation.lookups.requests import (
     select_versions,
 )
 from scatterfit.preparation.lookups.row_selection import RowSelector
-from scatterfit.preparation.lookups.spec import LookupInput
+from scatterfit.preparation.lookups.spec import THREAD_COUNT, LookupInput
 from scatterfit.preparation.lookups.table import ROW, Versions, mark_ties, wrap_indices
 
 MAX_KEY_SIZE = 256 << 20
@@ -95,7 +102,8 @@ class LookupExchange:
         owners = np.where(high_words > 0, assign_owners(high_words, self._shard_count), -1)
         order = owners.astype(np.int16).argsort(kind="stable")  # Ties keep the listing's order.
         bounds = owners.take(order).searchsorted(np.arange(self._shard_count + 1))
-        return [encode_table_rows(rows.take_rows(order[a:b])) for a, b in pairwise(bounds)]
+        shares = np.split(order, bounds)[1:-1]
+        return list(map_ahead(lambda s: encode_table_rows(rows.take_rows(s)), shares, THREAD_COUNT))
 
     def _collect_keys(
         self, batches: Iterable[RowBatch], collectors: list[RequestCollector]
@@ -113,20 +121,23 @@ class LookupExchange:
     def _split_requests(self, requests: Requests) -> list[bytes]:
         owners = assign_owners(requests[:, HIGH], self._shard_count)
         bounds = owners.searchsorted(np.arange(self._shard_count + 1))
-        return [encode_requests(requests[start:end]) for start, end in pairwise(bounds)]
+        return list(map_ahead(encode_requests, np.split(requests, bounds)[1:-1], THREAD_COUNT))
 
     def reply_to_sources(self, owner_index: int, records: Sequence[Buffer]) -> list[Buffer]:
         """The last part of a reply has its `MatchCounts`."""
         parts = list(zip(*map(split_parts, records), strict=True))
         columns = []
-        counts: list[MatchCounts] = [[] for _ in records]
+        counts = []
         for index, name in enumerate(self._tables):
             with name_lookup(name):
                 owner = _Owner(self._config, name, self._tables[name], parts[index])
-                requests = map(decode_requests, parts[len(self._tables) + index])
-                columns.append(list(map(owner.reply_to_source, requests, counts)))
-            del owner
-        return list(_join_by_owner([*columns, list(map(msgspec.msgpack.encode, counts))]))
+                requests = parts[len(self._tables) + index]
+                replies = list(map_ahead(owner.reply_to_source, requests, THREAD_COUNT))
+            columns.append([message for message, _ in replies])
+            counts.append([pair for _, pair in replies])
+            del owner, replies
+        summaries = list(map(msgspec.msgpack.encode, zip(*counts, strict=True)))
+        return list(_join_by_owner([*columns, summaries]))
 
     def combine_replies(
         self, source_index: int, retained: Buffer, replies: Sequence[Buffer]
@@ -138,7 +149,8 @@ class LookupExchange:
 
     def _split_subset(self, messages: Sequence[Buffer]) -> list[bytes]:
         subset = Subset.decode_parts(messages)
-        return [subset.select_block(index).encode_rows() for index in range(self._block_count)]
+        blocks = range(self._block_count)
+        return list(map_ahead(lambda i: subset.select_block(i).encode_rows(), blocks, THREAD_COUNT))
 
     def revise_input(self, summaries: Sequence[Buffer]) -> None:
         """Refuse a key that matches almost nothing. The counts include a holdout and duplicates."""
@@ -155,30 +167,34 @@ class _Owner:
     ) -> None:
         self._lookup = config.lookups[name]
         # Sources have ascending shares of the listing, whose order decides between equal times.
-        self._parts: list[TableRows] = [
-            decode_table_rows(data, table.column_names) for data in messages if len(data)
-        ]
+        decode_rows = partial(decode_table_rows, column_names=table.column_names)
+        self._parts = list(map_ahead(decode_rows, filter(len, messages), THREAD_COUNT))
         row_count = sum(len(part.keys) for part in self._parts)
         self._row_size = sum(part.size for part in self._parts) / max(1, row_count)
         versions = index_rows(self._lookup, self._parts)
         is_tied = mark_ties(versions)
         self._versions: Versions = versions[~is_tied] if is_tied.any() else versions
-        self._arrays = list(concatenate_columns(self._parts, table.column_names).values())
+        columns = concatenate_columns(self._parts, table.column_names)
+        self._arrays = list(map(pack_vectors, columns.values()))
+        self._lock = threading.Lock()
         self._sent_counts: dict[int, int] = {}
         """By the `HIGH` of a key with several versions in a reply, those of all replies."""
 
-    def reply_to_source(self, requests: Requests, counts: MatchCounts) -> bytes:
-        """Return the encoded `Subset`, and append to `counts`."""
+    def reply_to_source(self, message: Buffer) -> tuple[bytes, tuple[int, int]]:
+        """Return the encoded `Subset` for a source's requests, and an element of `MatchCounts`."""
+        requests = decode_requests(message)
         versions, request_indices = select_versions(self._versions, requests)
         rows = versions[:, ROW]
         is_matched = np.zeros(len(requests), np.bool_)
         is_matched[request_indices[rows >= 0]] = True
-        counts.append((int(requests[:, COUNT].sum()), int(requests[is_matched, COUNT].sum())))
+        counts = int(requests[:, COUNT].sum()), int(requests[is_matched, COUNT].sum())
         if len(versions) - len(requests) > MAX_UNCHECKED_VERSION_COUNT:
-            self._check_sizes(requests, versions, request_indices)
+            with self._lock:
+                self._check_sizes(requests, versions, request_indices)
         indices = wrap_indices(np.where(rows < 0, len(self._arrays[0]) - 1, rows))
         flags = requests[:, MASK].take(request_indices) << 1 | (rows < 0)
-        return Subset(versions, flags, [a.take(indices) for a in self._arrays]).encode_rows()
+        subset = Subset(versions, flags, [array.take(indices) for array in self._arrays])
+        return subset.encode_rows(), counts
 
     def _check_sizes(self, requests: Requests, versions: Versions, indices: Integers) -> None:
         """If the logs are in no order of time, each block needs all versions of a frequent key."""

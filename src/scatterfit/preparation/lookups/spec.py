@@ -11,6 +11,9 @@ from scatterfit.data.dataset import Dataset
 from scatterfit.data.formats.interface import Layout
 from scatterfit.preparation.join.spec import KeyInput
 
+THREAD_COUNT = 2
+"""The messages that a task of the exchange encodes or decodes at once."""
+
 
 class Demand(msgspec.Struct, frozen=True, kw_only=True):
     """What a sample of the training rows asks of a table. Only the planner uses it."""
