@@ -37,6 +37,10 @@ class LookupRows(Protocol):
     def time_kind(self) -> TimeKind | None:
         """None if no row has a time."""
 
+    @property
+    def max_time(self) -> int | None:
+        """The `TIME` of the latest version. None if that is unknown, as in a subset."""
+
     def search_keys(self, keys: Any) -> Any:
         """Return for each of `data.lookups.keys.Keys` a row index, `NO_ROW` or `UNKNOWN_ROW`."""
 

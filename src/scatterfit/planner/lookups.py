@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.config.job import ResolvedJob, ResolvedWorkers
-from scatterfit.core.grid import create_grid
+from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.negative_sampling import estimate_trained_fraction
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import (
@@ -222,7 +222,7 @@ def predict_lookups(
 ) -> JoinPrediction:
     """Like `predict_join`."""
     count = stage.shard_count or 1
-    grid = create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT)
+    key_grid, grid = create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT), create_grid(count, count)
     limits = replace(limits, worker_count=min(count, limits.worker_count))
     sizes = _estimate_sizes(work, count)
     table_size = sum(table.decoded_size for table in work.tables.values()) / count
@@ -243,7 +243,9 @@ def predict_lookups(
         task_seconds = scan.seconds / fleet.worker_shard_count
         return [scan, fleet.estimate_write(STEP_NAME, count, sizes.record_size, task_seconds)]
 
-    def list_steps(fleet: FleetModel, size: float, seconds: float, output: float) -> list[Step]:
+    def list_steps(
+        fleet: FleetModel, grid: Grid, size: float, seconds: float, output: float
+    ) -> list[Step]:
         return [
             *list_read_steps(fleet, grid, size, True),
             fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * seconds, THREAD_COUNT),
@@ -253,8 +255,8 @@ def predict_lookups(
     reply_size, answer_size = sizes.replies.encoded_size, sizes.answer.encoded_size
     phases = [
         list_source_steps,
-        lambda fleet: list_steps(fleet, sizes.record_size, owner_seconds, reply_size),
-        lambda fleet: list_steps(fleet, reply_size, answer_seconds, answer_size),
+        lambda fleet: list_steps(fleet, key_grid, sizes.record_size, owner_seconds, reply_size),
+        lambda fleet: list_steps(fleet, grid, reply_size, answer_seconds, answer_size),
     ]
     steps, unbilled_seconds = predict_phases(phases, stage, limits, environment)
     fleet = FleetModel(environment, limits, grid)

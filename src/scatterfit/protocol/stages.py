@@ -14,7 +14,6 @@ import msgspec
 
 from scatterfit.core.grid import create_grid
 from scatterfit.protocol.topology import (
-    MAX_DIRECT_KEY_SHARD_COUNT,
     EvaluationGraph,
     KeyedExchangeGraph,
     Step,
@@ -166,8 +165,8 @@ class Topology:
             classes = WORKING_SET_GRAPH_CLASSES if spec.has_working_sets else GRAPH_CLASSES
             grid = create_grid(spec.shard_count or shard_count, max_one_level_shard_count)
             graph = classes[spec.kind](grid)
-            if spec.block_counts:
-                grid = create_grid(grid.shard_count, MAX_DIRECT_KEY_SHARD_COUNT)
+            if spec.block_counts:  # Its replies are too large to be relayed.
+                grid = create_grid(grid.shard_count, grid.shard_count)
                 graph = KeyedExchangeGraph(grid, sum(spec.block_counts))
             self.stages.append(Stage(spec, rounds, graph, base_index, fleet_index))
             start = rounds.stop

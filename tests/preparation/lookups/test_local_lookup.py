@@ -142,6 +142,23 @@ def test_invalid_training_rows_are_refused(columns, message):
 
 
 @pytest.mark.parametrize(
+    ("version_time", "row_time"),
+    [(20_260_301, 1_772_323_200), (1_772_323_200, 1_772_323_200_000), (2 * 10**15, 2 * 10**18)],
+)
+def test_rows_whose_numbers_have_a_finer_unit_are_refused(version_time, row_time):
+    users = USERS.set_column(1, "updated_at", [[version_time] * 3])
+    tables = {"user": write_files(users, "table", "parquet")}
+
+    def read_rows(time, name):
+        logs = write_files(pa.table({"label": [1], "key": [1], "time": [time]}), name, "parquet")
+        return read_serials(create_user_config(), logs, tables, is_prediction=False)
+
+    read_rows(2 * version_time, "same_unit")
+    with pytest.raises(InvalidInputError, match=r"beyond all times of data\.lookups\.user\.time"):
+        read_rows(row_time, "finer_unit")
+
+
+@pytest.mark.parametrize(
     ("data", "message"),
     [
         ({"time": None}, "time needs data.time"),

@@ -21,6 +21,7 @@ from scatterfit.data.lookups.keys import (
     compute_keys,
     convert_key_times,
     detect_time_kind,
+    find_finer_epoch,
 )
 from scatterfit.data.schema import list_job_inputs, list_lookup_columns
 from scatterfit.errors import InvalidInputError
@@ -110,6 +111,13 @@ class LookupAttacher:
             times, is_valid = convert_key_times(array, kind, self._is_time_partition)
         except ColumnTypeError as error:
             raise InvalidInputError(f"{subject} {error}") from None
+        max_time = self._tables[name].max_time if kind == "number" else None
+        if max_time is not None and (number := find_finer_epoch(array, max_time)):
+            raise InvalidInputError(
+                f"{subject} has numbers from {number:.0f}, which are far beyond all times of "
+                f"data.lookups.{name}.time, so every row would get its latest version; derive "
+                "times of one unit, such as to_timestamp(seconds) and epoch_ms(milliseconds)"
+            )
         if is_valid.all() or (times != NO_TIME).any() or self._tables[name].time_kind is None:
             return times
         if other_kind := detect_time_kind(array, self._is_time_partition):

@@ -28,6 +28,9 @@ MAX_TIME = 2**63 - 1
 """The time of a row that gets the latest version."""
 MAX_INSTANT = 9 * 10**18
 """Instants are nanoseconds, clipped to the years 1685 to 2255, which leaves room for a delay."""
+MIN_EPOCH_NUMBER = 1e7
+MIN_UNIT_RATIO = 20
+"""Epoch seconds are about 90 times a date such as 20260301, and other units differ by more."""
 
 
 class KeyColumnError(Exception):
@@ -103,6 +106,19 @@ def _convert_instants(array: pa.Array, microseconds: NDArray[np.float64]) -> Int
         return nanoseconds.clip(-MAX_INSTANT, MAX_INSTANT)
     limit = MAX_INSTANT // 1000
     return 1000 * microseconds.clip(-limit, limit).astype(np.int64)
+
+
+def find_finer_epoch(array: pa.Array, max_time: int) -> float | None:
+    """Return the least of the plain numbers `array`, if they have a finer unit than a table.
+
+    `max_time` is the `TIME` of its latest version. Small numbers are counters and have no unit.
+    """
+    numbers = convert_times(array, "number")[0]
+    number = float(np.fmin.reduce(numbers, initial=np.inf))
+    if max_time <= 0 or not MIN_EPOCH_NUMBER <= number < np.inf:
+        return None
+    limit = convert_key_times(pa.array([number / MIN_UNIT_RATIO]), "number")[0][0]
+    return number if max_time < limit else None
 
 
 def detect_time_kind(array: pa.Array, is_partition: bool = False) -> TimeKind | None:

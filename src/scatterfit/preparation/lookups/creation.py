@@ -74,6 +74,7 @@ class _SubstituteTable:
         self._row_count = row_count
         self.file_format = sample.file_format
         self.time_kind = sample.time_kind
+        self.max_time = sample.max_time
 
     def search_keys(self, keys: Keys) -> Integers:
         is_missed = (keys[:, HIGH] == 0) | (keys[:, LOW] % SUBSTITUTE_MISS_PERIOD == 0)

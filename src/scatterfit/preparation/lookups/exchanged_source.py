@@ -65,6 +65,7 @@ class _CurrentSubset:
     def __init__(self, table: LookupInput) -> None:
         self.file_format = table.file_format
         self.time_kind = table.time_kind
+        self.max_time = None
         self.rows: LookupRows = EmptyTable(table)
         """Text that is decoded only to be skipped may precede every block."""
 

@@ -28,6 +28,7 @@ class EmptyTable:
     def __init__(self, table: LookupInput) -> None:
         self.file_format = table.file_format
         self.time_kind = table.time_kind
+        self.max_time = None
 
     def search_keys(self, keys: Any) -> Any:
         import numpy as np

@@ -15,6 +15,7 @@ from scatterfit.data.lookups.keys import (
     HIGH_BIT_COUNT,
     LOW,
     MAX_TIME,
+    MIN_TIME,
     TIME,
     Integers,
     Keys,
@@ -55,6 +56,7 @@ class LookupTable:
         self.name = name
         self.file_format = file_format
         self.time_kind = time_kind
+        self.max_time = None if is_subset else int(versions[:, TIME].max(initial=MIN_TIME))
         self.versions = versions
         self._columns = {key: _encode_strings(array) for key, array in columns.items()}
         self._default_row = UNKNOWN_ROW if is_subset else NO_ROW
