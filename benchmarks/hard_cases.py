@@ -25,9 +25,11 @@ from benchmarks.simulate_targets import create_fortnight_options
 from benchmarks.simulated_schedule import install_schedule
 from scatterfit.cli.application import parse_overrides
 from scatterfit.core.billing import compute_cost
+from scatterfit.planner.choice import MEMORY_STEPS_MB
 from simulation.faults import STORE_METHODS, Fault
 from simulation.world import simulate
 
+PLANNED_OVERRIDES = {"limits.deadline_seconds": 360}
 WIDE_OVERRIDES = {
     "training.shard_count": 300,
     "workers.count": 300,
@@ -36,6 +38,7 @@ WIDE_OVERRIDES = {
     "limits.max_cost_usd": 100,
 }
 WIDE_SCALE = 10
+MAX_MEMORY_MB = 3008
 DISTURBED_ROUND_COUNT = 3
 """A fault may delay the round in which it occurs, or one of the next two."""
 
@@ -45,7 +48,8 @@ def use_recorded_speeds(scenario, baseline):
 
 
 def lower_quota(scenario, baseline):
-    return {"concurrency_quota": scenario.worker_count - 1}
+    sizes = tuple(size for size in MEMORY_STEPS_MB if scenario.memory_mb < size <= MAX_MEMORY_MB)
+    return {"concurrency_quota": scenario.worker_count - 1, "larger_memory_sizes_mb": sizes}
 
 
 def kill_every_worker(window_seconds):
@@ -200,7 +204,8 @@ def parse_options():
 def plan_fleet(name, options):
     if name == "wide":
         return create_fortnight_options(options.wide_round_count, WIDE_OVERRIDES, WIDE_SCALE)
-    return create_fortnight_options(options.round_count, dict(parse_overrides(options.set)))
+    overrides = PLANNED_OVERRIDES | dict(parse_overrides(options.set))
+    return create_fortnight_options(options.round_count, overrides)
 
 
 def main():

@@ -54,7 +54,10 @@ class Supervisor:
         self.launch_time = get_monotonic_time() - invocation.elapsed_seconds
         self._accept(control)
         self._idle_timeout_seconds = timeout = control.limits.stall_timeout_seconds
-        if not self.is_core_worker:
+        # An owner that exits costs the whole fleet the merges since the last checkpoint.
+        stages = run.topology.list_fleet_stages(invocation.fleet_index)
+        is_owner = any(stage.spec.checkpoint_interval > 1 for stage in stages)
+        if not (self.is_core_worker or is_owner):
             self._idle_timeout_seconds = min(timeout, max(timeout / 3, MIN_EARLY_EXIT_SECONDS))
         run.client.retry_timeout_seconds = self._idle_timeout_seconds
 
@@ -124,6 +127,16 @@ class Supervisor:
         if control.launched_count > CORE_WORKER_COUNT and control.launch_round_index <= round_index:
             with suppress(FunctionError):  # The watchdog repeats the launch.
                 await self._relaunch(self._run, "the training restarts with the counted labels")
+
+    async def resize_fleet(self, worker_count: int, memory_mb: int, reason: str) -> None:
+        """Replace the fleet by one of at most `worker_count` workers. The stall timeout goes on."""
+        await self.refresh()
+        fleet = replace(self.control.fleet, memory_mb=memory_mb)
+        start_epoch = self.control.start_epoch
+        with suppress(FunctionError):  # The watchdog repeats the launch.
+            await self._relaunch(
+                self._run, reason, worker_count, fleet=fleet, start_epoch=start_epoch
+            )
 
     async def record_stalls(self) -> None:
         """End the run as stalled once the store shows no progress for the stall timeout."""
@@ -208,11 +221,13 @@ class Supervisor:
             elif self._idle_timeout_seconds < min(progress.idle_seconds, stall_timeout_seconds):
                 raise WorkerExit("the run makes no progress")
 
-    async def _relaunch(self, run: Run, reason: str, **changes: object) -> None:
+    async def _relaunch(
+        self, run: Run, reason: str, max_worker_count: int | None = None, **changes: object
+    ) -> None:
         previous = self.control
         async with self._launch_lock:
             control = await relaunch_fleet(
-                self._runtime, run, previous, reason, None, False, **changes
+                self._runtime, run, previous, reason, None, False, max_worker_count, **changes
             )
         self._accept(control)
 
