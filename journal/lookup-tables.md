@@ -19,9 +19,9 @@ key that the table lacks, so a key that nobody has requested is an error and nev
 | One request and one answer for each row | A bot's rows all reach one owner, and a frequent item is sent once for each of its rows. A prototype uploaded three times what it delivered |
 | Answers by the position of a row | They depend on the filter, the sampling and the order, and need a second path in the reader |
 | Attaching the columns only after the sampling | The filter, the weight and the label may read them. Only the requests are limited to the kept rows |
-| Replies through relays | They are most of the bytes. Up to 4,096 shards, a request for each pair costs less |
+| Replies through relays | They are most of the bytes, and a relay would hold them twice. A request for each pair costs less up to about 1,400 shards |
 | A copy of a broadcast table that the client builds | The workers read the frozen files instead, with the guarantees of the logs and no second format |
-| Retaining the answers, as the label join does | They are a third of the logs or more. They are deleted with the rounds, and a repair computes them again |
+| Retaining the answers, as the label join does | They are a fifth of the wide job's logs. They are deleted with the rounds, and a repair computes them again |
 
 ## The encoding of messages
 
@@ -50,7 +50,7 @@ The source's time excludes the scan of the logs. The planner's constants are fit
 | Answer | 7 s | 4 s | 2,009 MB | 518 MB in 16 blocks |
 
 The stage uploads 2.05 times what it delivers. An item's 64 bytes of floats are incompressible and cross the store twice, so they are
-most of the floor: 1.9 GB in both directions take a shard about 25 s. An owner spends two thirds of a user's time on cache misses,
+most of the floor: a shard's 2.1 GB of uploads and downloads take about 28 s. An owner spends two thirds of a user's time on cache misses,
 one for each column. Rows of a fixed width would need only one.
 
 ## Failures
