@@ -4,11 +4,13 @@ The request has the logged columns alone. Its response must have the bits of `pr
 """
 
 import argparse
+import socket
 import subprocess
 import sys
 import tempfile
 import time
 import tomllib
+from functools import partial
 from pathlib import Path
 
 import numpy as np
@@ -57,6 +59,25 @@ def generate_requests(directory, names, table_workload):
     return rows
 
 
+def encode_request(inputs):
+    body, header_length = triton.InferenceServerClient.generate_request_body(inputs)
+    lines = [
+        "POST /v2/models/model/infer HTTP/1.1",
+        "Host: localhost",
+        f"Content-Length: {len(body)}",
+        f"Inference-Header-Content-Length: {header_length}",
+    ]
+    return "\r\n".join([*lines, "", ""]).encode() + body
+
+
+def send_request(connection, reader, request):
+    """Read the whole response, without the time that a Python client needs to encode and parse."""
+    connection.sendall(request)
+    assert b" 200 " in reader.readline()
+    headers = dict(line.lower().split(b":", 1) for line in iter(reader.readline, b"\r\n"))
+    reader.read(int(headers[b"content-length"]))
+
+
 def measure_server(directory, lookups, requests, expected):
     command = [sys.executable, "-m", "scatterfit", "serve", directory / "model", "--port=0"]
     command += [f"--lookup={name}={path}" for name, path in lookups.items()]
@@ -67,7 +88,10 @@ def measure_server(directory, lookups, requests, expected):
                 inputs = list(map(create_inputs, requests))
                 results = [client.infer("model", i).as_numpy("prediction_clicked") for i in inputs]
                 assert np.array_equal(np.concatenate(results), expected[:, 0])
-                return format_latency(lambda request: client.infer("model", request), inputs)
+                print("serve, Triton's client:", format_latency(partial(client.infer, "model"), inputs))
+            with socket.create_connection(tuple(address.split(":"))) as connection:
+                send = partial(send_request, connection, connection.makefile("rb"))
+                print("serve, encoded requests:", format_latency(send, list(map(encode_request, inputs))))
         finally:
             server.terminate()
 
@@ -91,9 +115,7 @@ def run_benchmark():
         print(f"{rows.num_columns} columns, loaded in {time.perf_counter() - start_time:.1f} s")
         requests = split_table(rows, ROW_COUNT)
         print("predict:", format_latency(model.predict, [r.to_pydict() for r in requests]))
-        print(
-            "serve:", measure_server(directory, lookups, requests, model.predict(rows)), flush=True
-        )
+        measure_server(directory, lookups, requests, model.predict(rows))
 
 
 if __name__ == "__main__":
