@@ -71,6 +71,8 @@ def observe_key_names(array: pa.Array, keys: Keys) -> tuple[KeyNames, ...]:
 
 def hash_keys(array: pa.Array) -> Keys:
     """Return 128 bits for each value. Raises `ColumnTypeError` if the type cannot be a key."""
+    if pa.types.is_integer(array.type) and not array.null_count:
+        return hash_integer_keys(view_numbers(array).astype(np.int64), array.type != pa.uint64())
     if not pa.types.is_dictionary(array.type):
         return _hash_entries(array, np.arange(len(array)))
     indices = array.indices.cast(pa.int64()).fill_null(-1) if array.null_count else array.indices

@@ -4,6 +4,7 @@ from collections.abc import Iterable, Iterator
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import NDArray
 
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.labels.flags import split_heads
@@ -16,9 +17,14 @@ def remix_hashes(batch: RowBatch) -> RowBatch:
     """Return `batch` with the hashes that select the hash buckets of `batch.label_index`."""
     if not batch.label_index:
         return batch
-    multiplier = np.uint32(pow(HEAD_MULTIPLIER, batch.label_index, 2**32))
-    list_hashes = None if batch.list_hashes is None else batch.list_hashes * multiplier
-    return replace(batch, hashes=batch.hashes * multiplier, list_hashes=list_hashes)
+    index = batch.label_index
+    list_hashes = None if batch.list_hashes is None else remix_array(batch.list_hashes, index)
+    return replace(batch, hashes=remix_array(batch.hashes, index), list_hashes=list_hashes)
+
+
+def remix_array(hashes: NDArray[np.uint32], label_index: int) -> NDArray[np.uint32]:
+    """Return a copy of `hashes` that selects the hash buckets of `label_index`."""
+    return hashes * np.uint32(pow(HEAD_MULTIPLIER, label_index, 2**32))
 
 
 def iterate_table_batches(batches: Iterable[RowBatch]) -> Iterator[RowBatch]:

@@ -15,7 +15,7 @@ from scatterfit.config.features import Field
 from scatterfit.core.rows import InputSummary, RowBatch, VectorDimensions
 from scatterfit.data.features.vectors import MAX_NORM, VectorScaler, hash_dimensions
 from scatterfit.kernels.arrays import Floats, Indices
-from scatterfit.models.embeddings.head_rows import remix_hashes
+from scatterfit.models.embeddings.head_rows import remix_array
 from scatterfit.models.interface.family import Predictor
 
 
@@ -30,7 +30,7 @@ class VectorEncoder:
         """Return `batch` with scaled values, and the dimensions of the head `batch.label_index`."""
         if batch.vector_values is None:
             return batch
-        hashes = self._create_dimension_row(batch).hashes[0]
+        hashes = remix_array(self._hashes, batch.label_index)
         return replace(
             batch,
             vector_values=self._scaler.scale_vectors(batch.vector_values),
@@ -42,11 +42,8 @@ class VectorEncoder:
         for batch in batches:
             yield batch
             if batch.vector_values is not None:
-                yield self._create_dimension_row(batch)
-
-    def _create_dimension_row(self, batch: RowBatch) -> RowBatch:
-        row = RowBatch(np.zeros(1, np.float32), self._hashes[None], label_index=batch.label_index)
-        return remix_hashes(row)
+                hashes = remix_array(self._hashes, batch.label_index)
+                yield RowBatch(np.zeros(1, np.float32), hashes[None], label_index=batch.label_index)
 
 
 class CorrelatedDimensions:
@@ -62,9 +59,8 @@ class CorrelatedDimensions:
             norm_ratio = MAX_NORM / field.vector.norm
             if (multiplier := np.float32(norm_ratio * norm_ratio / 2)) <= 1:
                 continue
-            row = RowBatch(np.zeros(1, np.float32), hash_dimensions(field)[None])
-            rows = [replace(row, label_index=index) for index in range(len(summary.heads) or 1)]
-            hashes = np.concatenate([remix_hashes(row).hashes[0] for row in rows])
+            indices = range(len(summary.heads) or 1)
+            hashes = np.concatenate([remix_array(hash_dimensions(field), i) for i in indices])
             self._groups.append((hashes.astype(np.int64) * hash_bucket_count >> 32, multiplier))
 
     def scale_curvatures(self, hash_buckets: Indices, curvatures: Floats) -> None:
