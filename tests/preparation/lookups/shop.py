@@ -36,6 +36,7 @@ def create_items(seed=0):
             ),
             "brand": [f"brand {key % 17}" for key in ids],
             "category": ids % 5,
+            "embedding": [None if key % 13 == 0 else [key % 5, key % 17 / 4, 0.5] for key in ids],
             "tags": [[f"tag {tag}" for tag in range(key % 4)] for key in ids],
         }
     )
@@ -99,7 +100,9 @@ def write_shop(row_count=6000, log_format="parquet", table_format="parquet"):
     joined = join_in_duckdb(logs, items, users)
     write_files(logs, "logs", log_format, 3, 700)
     has_lists = table_format in ("parquet", "jsonl")
-    write_files(items if has_lists else items.drop_columns("tags"), "items", table_format)
+    write_files(
+        items if has_lists else items.drop_columns(["tags", "embedding"]), "items", table_format
+    )
     write_files(users, "users", table_format, 2, 700)
     write_files(joined, "joined", "parquet", 3, 700)
     return joined

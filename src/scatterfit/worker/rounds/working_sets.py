@@ -116,8 +116,6 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
         self, task: Task, updates: Sequence[Buffer], statistics: Statistics
     ) -> None:
         self._scheduler.record_training_end(task.shard_index)
-        if self._operations.sections.has_one_shard:
-            self._scope.start(self._list_keys_early(RowKey(self._index + 2, task.shard_index)))
         if (requests := self._next_requests.pop(task, None)) is None:
             list_no_keys = partial(self._exchange.model.list_keys, ())
             requests = await self._operations.compute_in_thread(task, list_no_keys)
@@ -138,9 +136,9 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
 
     async def _merge_slice(self, task: Task) -> None:
         operations = self._operations
-        if self._exchange.graph.has_pull:  # Its owners may need the memory of a locked slice.
-            await operations.prefetch_inputs(task)
-        async with merge_slice(self._worker, operations, task) as merged:
+        # The owners of a pull may need the memory of a locked slice.
+        inputs = await operations.read_inputs(task) if self._exchange.graph.has_pull else None
+        async with merge_slice(self._worker, operations, task, inputs) as merged:
             arguments = (task.shard_index, merged.digest, merged.state.parameters, merged.inputs)
             payloads = await operations.compute_in_thread(
                 task, partial(self._exchange.create_responses, *arguments)
@@ -153,6 +151,8 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
                 operations.sections.has_one_shard and task.shard_index == self._first_shard_index
             )
             kept_index = task.shard_index if is_own else None
+            if is_own:  # Any earlier, the listing could share the CPU with the merge.
+                self._scope.start(self._list_keys_early(RowKey(self._index + 2, task.shard_index)))
             await operations.write_output(task, payloads, merged.coverage, sizes, kept_index)
 
     def _list_update_inputs(self) -> list[Task]:
