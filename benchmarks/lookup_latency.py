@@ -88,10 +88,16 @@ def measure_server(directory, lookups, requests, expected):
                 inputs = list(map(create_inputs, requests))
                 results = [client.infer("model", i).as_numpy("prediction_clicked") for i in inputs]
                 assert np.array_equal(np.concatenate(results), expected[:, 0])
-                print("serve, Triton's client:", format_latency(partial(client.infer, "model"), inputs))
+                print(
+                    "serve, Triton's client:",
+                    format_latency(partial(client.infer, "model"), inputs),
+                )
             with socket.create_connection(tuple(address.split(":"))) as connection:
                 send = partial(send_request, connection, connection.makefile("rb"))
-                print("serve, encoded requests:", format_latency(send, list(map(encode_request, inputs))))
+                print(
+                    "serve, encoded requests:",
+                    format_latency(send, list(map(encode_request, inputs))),
+                )
         finally:
             server.terminate()
 
