@@ -14,6 +14,7 @@ import tempfile
 import tomllib
 from itertools import product
 from pathlib import Path
+from unittest.mock import patch
 
 import scatterfit
 from benchmarks.fortnight_logs import write_share
@@ -25,6 +26,7 @@ from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.faults import FaultRule
 from scatterfit.config.job import ResolvedWorkers
 from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.planner.environment import Environment
 from scatterfit.protocol.reports import read_reports
 from scatterfit.service.operations import operate_on_run
 from scatterfit.synthetic.streams.example_job import JOB_TEXT
@@ -89,6 +91,7 @@ def train_case(options, logs, case_name, seed):
         tempfile.TemporaryDirectory(dir=logs) as name,
         open_local_emulator(Path(name), create_config(options, case_name, seed)) as platform,
         assign_join_workers(JOIN_WORKERS),
+        patch.object(Environment, "limit_to_quota", lambda _, count: count),  # It is unreported.
     ):
         job = create_job(options, logs, Path(name), platform.store.buckets)
         result = scatterfit.train(job, platform=platform)
@@ -101,10 +104,12 @@ def train_case(options, logs, case_name, seed):
         f"{name} {statistics[f'Slowest {name}, all']:.2f}" for name in tails.ACTIVITIES
     )
     commit_times = [entry.time for entry in entries if entry.kind == "commit"]
+    launch_count = len({report.launch_epoch for report in reports})
     print(
         f"{case_name}, seed {seed}: {result.wall_seconds:.0f} s, of which "
         f"{commit_times[-1] - commit_times[0]:.0f} s from version 0, ${result.cost_usd.total:.4f}, "
-        f"{len(reports)} reports, digest {result.model_digest[:8]}; slowest over median: {slowest}",
+        f"{launch_count} launches, {len(reports)} reports, digest {result.model_digest[:8]}; "
+        f"slowest over median: {slowest}",
         flush=True,
     )
     if options.verbose:
