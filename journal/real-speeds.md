@@ -58,10 +58,14 @@ full-length runs, two of which had one, gave the same share. An earlier fit reac
 The probable cause is that the model lacks slow downloads and slow store machines, which were not recorded. Its hosts are also independent, whereas two workers
 shared each real machine. In the simulation a successor gets a new host, but in the first run one index stayed slow through three handovers.
 
+Later records refute the slow downloads: in two runs of 28 workers, nine in ten reads ended within 0.2 s of the last upload, on slow hosts too. The task times agree as well. From the fifth slowest
+to the slowest, training takes 0.97 s longer in the first run and 0.95 s in the simulation, and a merge with its upload 0.71 s and 0.63 s (two seeds of 24 rounds, without spares). The missing 0.9 s a round
+lie outside of those tasks: in the first run's handovers and checkpoints, and probably in creating working sets, which takes three times as long on a slow host. The share is still missed.
+
 ### On real processes
 
 Measured with `python -m benchmarks.real_speeds.emulated DIRECTORY --shard-count 6 --memory-mb 512 --parameter-count 2000000 --copy-count 12
---seed-count 2`, on two cores of a busy machine. All four runs had one digest. Six workers have a much shorter tail than 48.
+--seeds 0 1`, on two cores of a busy machine. All four runs had one digest. Six workers have a much shorter tail than 48.
 
 | `emulator.host_speeds` | Run, s | Slowest training | Slowest merge | Slowest upload | Autocorrelation of training |
 | --- | --- | --- | --- | --- | --- |
@@ -145,7 +149,7 @@ than the model, probably because they have more short bursts on otherwise fast h
    time and little of the bill. Standing spares cost more than they save here, so only deaths can justify them.
 4. **A switch must not stop the fleet.** At 4 s a switch, which today's handover takes, replacing at that threshold is worse than only choosing at the start.
 5. **Keep released hosts out of the warm pool.** A platform reuses the most recent environment, which is a rejected one, and that cancels the gain of
-   the spares. `HostHistory` forwards such an invocation today. The emulator has this effect, and the simulation does not.
+   the spares. [A race of candidates](host-choice.md) avoids that today.
 
 With all of this, 16 workers reach 1.22 to 1.36 and 24 workers 1.27 to 1.45 times the even time, at 1.30 to 1.55 times the function bill. So a target of 1.35 is
 within reach of 16 workers, and doubtful for 24. The rest is noise that no choice of hosts predicts.
