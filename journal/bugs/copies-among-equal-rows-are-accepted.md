@@ -11,5 +11,6 @@ can be its twin. There, the sample of all positive rows decides instead. That fi
 those who clicked did so again. A positive match without any positive training row now counts as one.
 
 **Still open:** Without sampling, a holdout of which half are copies passes at 87% unique rows, because the chance matches of its new rows are conflicts.
+Even a complete copy passes if a combination of features has four or more rows on average, since few of its rows then match a rare one.
 
 **Test:** `tests/data/holdout/test_copies_among_equal_rows.py`
