@@ -214,3 +214,27 @@ def test_few_closed_rows_suffice_and_none_are_refused():
     np.testing.assert_allclose(measure_calibrations(rows), 1, atol=0.2)
     with pytest.raises(InvalidInputError, match=r"closed|open"):
         scatterfit.train_reference(create_job(8, train_range=[str(START + 1.1 * DAY), "{date-1}"]))
+
+
+def test_change_within_the_open_window_neither_fails_a_night_nor_shifts_other_ads():
+    rows = generate_changing_rows(150_000, 15, 99)
+    is_changed = rows.ad % 2 == 1
+    has_fallen = is_changed & (rows.ts >= START + 9 * DAY)
+    rows["converted"] &= ~has_fallen | (rows.id % 10 == 0)
+    platform = ToyPlatform()
+    for day in range(10, 16):
+        write_streams(rows, day, upload_hours=0)
+        result = scatterfit.train(create_job(day) | {"registry": {}}, "model", platform=platform)
+        assert result.promotion, result.reason
+        assert result.promotion.is_promoted, result.promotion.failures
+    np.testing.assert_allclose(measure_calibrations(rows[~is_changed]), 1, atol=0.2)
+    assert (measure_calibrations(rows[is_changed]) < 0.25).all()
+
+
+def test_delay_of_a_new_ad_is_not_learned_as_its_rate():
+    rows = generate_changing_rows(150_000, 14, 99)
+    is_new = (rows.ad < 8) & (rows.ts >= START + 11 * DAY)
+    rows["ad"] += 100 * is_new
+    write_streams(rows, 14, upload_hours=0)
+    scatterfit.train_reference(create_job(14), "model")
+    np.testing.assert_allclose(measure_calibrations(rows[is_new]), 1, atol=0.15)

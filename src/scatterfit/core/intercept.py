@@ -6,7 +6,7 @@ from typing import Literal
 import msgspec
 
 InterceptBasis = Literal[
-    "all rows", "mature rows", "last rows", "holdout", "earlier weeks", "the base"
+    "all rows", "mature rows", "last rows", "holdout", "earlier weeks", "the base", "open rows"
 ]
 
 
@@ -17,7 +17,8 @@ class InterceptFit(msgspec.Struct, frozen=True, kw_only=True):
     """Added to every logit."""
     basis: InterceptBasis
     """The rows whose click rate the model predicts: all training rows, those whose labels are
-    complete, the last ones or the holdout, or the next day as earlier weeks forecast it."""
+    complete, the last ones, the open ones or the holdout, or the next day as earlier weeks
+    forecast it."""
     training_calibration_before: float
     """The mean prediction over the click rate on the training rows, without `offset`."""
     holdout_calibration_before: float | None

@@ -21,6 +21,8 @@ UNSAMPLED = 16
 """Negative sampling has dropped this row for the label's head, and kept it for another one."""
 DELAY_BIN_COUNT = 8
 """The delays of a label's events are counted in this many parts of its window."""
+BIN_STEP_COUNT = 16
+"""Within a bin, all rows share one histogram, which resolves a fixed delay such as a trial's."""
 
 _BINARY_METRIC_NAMES = ("log_loss", "normalized_entropy", "auc", "calibration")
 

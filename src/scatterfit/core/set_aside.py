@@ -14,6 +14,7 @@ from scatterfit.core.schedule import count_rounds, get_pilot_fraction
 SAMPLE_ROW_COUNT = 400_000
 MAX_SAMPLE_GROWTH = 4
 MIN_HEAD_SAMPLE_FRACTION = 0.25
+MIN_OPEN_RATIO = 0.1
 FINGERPRINT_COUNT = 500_000
 MIN_PART_FINGERPRINT_COUNT = 1024
 OVERLAP_STRIDE = 16
@@ -56,6 +57,8 @@ class SetAsidePlan(msgspec.Struct, frozen=True, kw_only=True):
     overlap_stride: int = 1
     """One of this many training rows is compared with a separate holdout, and all positive ones.
     `fingerprint_fraction` is that many times larger, so equally many rows can match."""
+    open_label_indices: tuple[int, ...] = ()
+    """The heads whose open rows are too many for their closed ones to describe the last version."""
 
     def get_head_stride(self, label_index: int) -> int:
         """Return a `sample_stride` with which a head of few rows still gets a large sample."""
@@ -118,4 +121,9 @@ def plan_set_aside(
         has_gate=summary.has_gate,
         level_histories=level_histories,
         overlap_stride=overlap_stride,
+        open_label_indices=tuple(
+            index
+            for index, fraction in zip(summary.delayed_indices, summary.open_fractions, strict=True)
+            if fraction > MIN_OPEN_RATIO * summary.heads[index].row_fraction
+        ),
     )

@@ -1,8 +1,9 @@
 """The totals of training rows that each contribution and manifest has. Imports no kernel."""
 
 import functools
+import math
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from typing import Any, NamedTuple
 
 import msgspec
@@ -109,3 +110,20 @@ def sum_statistics(parts: Iterable[Statistics]) -> Statistics:
 def select_head_history(history: Iterable[Statistics], label_index: int) -> list[Statistics]:
     """Return the totals of each round for the rows of one head."""
     return [totals.select_head(label_index) for totals in history]
+
+
+def compute_late_entropy(history: Sequence[Statistics]) -> float | None:
+    """Return the normalized progressive loss of the last rounds that hold a third of the rows.
+
+    Each row is scored before it is trained on, so labels without signal give at least about 1.
+    """
+    total_row_count = sum_statistics(history).row_count
+    late = Statistics()
+    for statistics in reversed(history):
+        if 3 * late.row_count < total_row_count:
+            late = sum_statistics([late, statistics])
+    if late.positive_weight_sum in (0, late.weight_sum):
+        return None
+    rate = late.positive_weight_sum / late.weight_sum
+    entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
+    return late.scaled_loss_sum / LOSS_SCALE / late.weight_sum / entropy

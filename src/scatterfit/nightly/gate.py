@@ -9,8 +9,13 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.nightly import RegistryConfig
 from scatterfit.core.labels import HeadEvaluation
 from scatterfit.core.metrics import Metrics
-from scatterfit.core.statistics import LOSS_SCALE, Statistics, select_head_history, sum_statistics
-from scatterfit.data.labels.maturity import has_window
+from scatterfit.core.statistics import (
+    Statistics,
+    compute_late_entropy,
+    select_head_history,
+    sum_statistics,
+)
+from scatterfit.data.labels.maturity import has_window, list_delayed_labels
 from scatterfit.protocol.manifest import Evaluation
 
 MAX_NOISE_ALLOWANCE = 0.003
@@ -18,6 +23,8 @@ MAX_NOISE_ALLOWANCE = 0.003
 MIN_AUC_MARGIN = 0.01
 MAX_AUC_MARGIN = 0.03
 """Near a perfect AUC, an honest change can remove most of the remaining distance."""
+MIN_DELAYED_POSITIVE_COUNT = 100
+"""A night may train only the ends of windows, whose few events say nothing about the head."""
 
 
 class Comparison(NamedTuple):
@@ -77,6 +84,7 @@ def list_label_failures(
             select_head_history(history, index),
             comparisons[index] if has_holdout else None,
             has_holdout,
+            MIN_DELAYED_POSITIVE_COUNT * (names[index] in list_delayed_labels(data)),
         )
     ]
 
@@ -87,6 +95,7 @@ def list_gate_failures(
     history: Sequence[Statistics],
     comparison: Comparison | None,
     has_holdout: bool = True,
+    min_positive_count: int = 0,
 ) -> list[str]:
     """Return why the candidate must not be promoted. An empty list means that it passes."""
     metrics = evaluation.metrics
@@ -106,8 +115,8 @@ def list_gate_failures(
     checks = checks if has_holdout else []
     is_unchanged = evaluation.intercept is not None and history and not totals.row_count
     # The shards of a first round score their rows with the untrained model.
-    if len(history) != 1 and not is_unchanged:
-        entropy = _compute_late_entropy(history)
+    if len(history) != 1 and not is_unchanged and totals.positive_count >= min_positive_count:
+        entropy = compute_late_entropy(history)
         checks.insert(1, ("training normalized entropy", entropy, "max_normalized_entropy"))
     if comparison is None:
         checks.append(("training positive rate", rate, "max_first_positive_rate"))
@@ -190,20 +199,3 @@ def _get_ratio(calibration: float | None) -> float | None:
     if calibration is None:
         return None
     return max(calibration, 1 / calibration) if calibration else math.inf
-
-
-def _compute_late_entropy(history: Sequence[Statistics]) -> float | None:
-    """Return the normalized progressive loss of the last rounds that hold a third of the rows.
-
-    Each row is scored before it is trained on, so labels without signal give at least about 1.
-    """
-    total_row_count = sum_statistics(history).row_count
-    late = Statistics()
-    for statistics in reversed(history):
-        if 3 * late.row_count < total_row_count:
-            late = sum_statistics([late, statistics])
-    if late.positive_weight_sum in (0, late.weight_sum):
-        return None
-    rate = late.positive_weight_sum / late.weight_sum
-    entropy = -rate * math.log(rate) - (1 - rate) * math.log(1 - rate)
-    return late.scaled_loss_sum / LOSS_SCALE / late.weight_sum / entropy

@@ -67,5 +67,5 @@ def test_intervals_follow_from_the_first_event(seed, monkeypatch):
     has_events = expected.converted & (expected.delay <= expected.age)
     assert 0 < has_events[rows].sum() < expected.converted[rows].sum()
     np.testing.assert_array_equal(intervals.has_events[rows], has_events[rows])
-    bins = (8 * np.sqrt(expected.delay / WINDOW)).astype(int).clip(upper=7)
-    np.testing.assert_array_equal(intervals.delay_bins[rows], bins[rows])
+    steps = (128 * np.sqrt(expected.delay / WINDOW)).astype(int).clip(upper=127)
+    np.testing.assert_array_equal(intervals.delay_steps[rows], steps[rows])

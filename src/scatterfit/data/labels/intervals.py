@@ -18,18 +18,19 @@ from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
-from scatterfit.core.labels import DELAY_BIN_COUNT, OPEN, POSITIVE, TrainedCutoff
+from scatterfit.core.labels import BIN_STEP_COUNT, DELAY_BIN_COUNT, OPEN, POSITIVE, TrainedCutoff
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.order.intervals import select_times
 from scatterfit.kernels.arrays import Indices
 
-MAX_LEVEL = 4096
+MAX_LEVEL = 1024
 BIN_LEVEL_COUNT = MAX_LEVEL // DELAY_BIN_COUNT
+STEP_LEVEL_COUNT = BIN_LEVEL_COUNT // BIN_STEP_COUNT
 MIN_AGE_FRACTION = 1 / DELAY_BIN_COUNT**2
 """A younger row is not trained yet, because no bin resolves which share of its events has come."""
 
 _LEVEL_MASK = 2 * MAX_LEVEL - 1
-_END_SHIFT, _BIN_SHIFT, _EARLIER_SHIFT, _EVENT_SHIFT, _TRAINED_SHIFT = 13, 26, 29, 30, 31
+_END_SHIFT, _STEP_SHIFT, _EARLIER_SHIFT, _EVENT_SHIFT, _TRAINED_SHIFT = 11, 22, 29, 30, 31
 
 Rows = NDArray[np.int64]
 Levels = NDArray[np.integer[Any]]
@@ -41,8 +42,8 @@ class LabelIntervals(NamedTuple):
     start_levels: Levels
     end_levels: Levels
     """`MAX_LEVEL` if and only if the window is closed."""
-    delay_bins: Levels
-    """Of a positive row's event."""
+    delay_steps: Levels
+    """The level of a positive row's event, in units of `STEP_LEVEL_COUNT`."""
     has_events: NDArray[np.bool_]
     has_earlier_events: NDArray[np.bool_]
     """Whether that event is within the interval, and whether it precedes it."""
@@ -52,7 +53,7 @@ def decode_intervals(column: Indices) -> LabelIntervals:
     return LabelIntervals(
         column & _LEVEL_MASK,
         column >> _END_SHIFT & _LEVEL_MASK,
-        column >> _BIN_SHIFT & DELAY_BIN_COUNT - 1,
+        column >> _STEP_SHIFT & DELAY_BIN_COUNT * BIN_STEP_COUNT - 1,
         column >> _EVENT_SHIFT & 1 != 0,
         column >> _EARLIER_SHIFT & 1 != 0,
     )
@@ -122,7 +123,7 @@ def add_label_intervals(
     values[positives] |= is_earlier << _EARLIER_SHIFT
     values[positives] |= (~is_earlier & (delays <= end_ages[positives])) << _EVENT_SHIFT
     delay_levels = np.minimum(_convert_ages(delays, window), MAX_LEVEL - 1)
-    values[positives] |= delay_levels // BIN_LEVEL_COUNT << _BIN_SHIFT
+    values[positives] |= delay_levels // STEP_LEVEL_COUNT << _STEP_SHIFT
 
     intervals = batch.label_intervals
     intervals = np.zeros(batch.label_flags.shape, np.uint32) if intervals is None else intervals

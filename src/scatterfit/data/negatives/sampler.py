@@ -134,6 +134,8 @@ class NegativeSampler:
         if batch.label_flags is None:
             return
         for label_index, column in enumerate(heads):
+            if label_index in self._summary.delayed_indices:  # Only the learner knows their worth.
+                continue
             is_unsampled = column == UNSAMPLED
             if weights is None:
                 weight = LOSS_SCALE * int(np.count_nonzero(is_unsampled))

@@ -15,18 +15,28 @@ from numpy.typing import NDArray
 
 from scatterfit.core.buffers import Buffer
 from scatterfit.core.grid import Grid
-from scatterfit.core.labels import DELAY_BIN_COUNT
+from scatterfit.core.labels import BIN_STEP_COUNT, DELAY_BIN_COUNT
 from scatterfit.core.model import SliceState
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.statistics import Statistics
-from scatterfit.data.labels.intervals import BIN_LEVEL_COUNT, MAX_LEVEL, Levels, decode_intervals
+from scatterfit.data.labels.intervals import (
+    BIN_LEVEL_COUNT,
+    MAX_LEVEL,
+    STEP_LEVEL_COUNT,
+    Levels,
+    decode_intervals,
+)
 from scatterfit.exchange.dense import DenseExchange, OuterStep
 from scatterfit.kernels.arrays import Floats, view_bytes
-from scatterfit.models.delays.hazards import HazardModel
-from scatterfit.models.delays.shape import DelayShape
+from scatterfit.models.delays.hazards import HazardModel, sum_rows
+from scatterfit.models.delays.shape import STEP_COUNT, DelayShape
 
 WARM_START_RETENTION = 0.95
 """The weight of the base's counts, so that a chain follows a change of the delays."""
+PRIOR_STEP_COUNT = 1.0
+TOLERATED_VARIANCE = 0.03
+"""A row whose share of events has about this relative variance gets half its weight."""
+MAX_EQUIVALENT_WEIGHT = 20
 MIN_PROBABILITY = 1e-12
 """Keeps the odds of an interval finite if a prediction is rounded to 0 or 1."""
 
@@ -40,23 +50,53 @@ class Exposures(NamedTuple):
     """1 if the interval has the row's event."""
     is_closed: NDArray[np.bool_]
 
+    def compute_equivalent_weights(self, predictions: NDArray[np.float64]) -> Floats:
+        """Return the weights at which closed rows with `labels` have the same gradients."""
+        start_remainders, end_remainders = (
+            np.maximum(1 - predictions * shares, MIN_PROBABILITY) for shares in self[:2]
+        )
+        slopes = np.maximum(1 - predictions, MIN_PROBABILITY) / end_remainders
+        weights = np.where(self.labels, 1, slopes * (self.end_shares - self.start_shares))
+        return np.minimum(weights / start_remainders, MAX_EQUIVALENT_WEIGHT).astype(np.float32)
+
 
 class DelayEstimator:
     """A task's copy of the counts. Its own rows count at once, since a round may be the first."""
 
     def __init__(self, shape: DelayShape, values: Floats) -> None:
         self.values = values.copy()
-        self._model = HazardModel(shape, self.values)
+        self._step_counts = self.values[:STEP_COUNT]
+        self._model = HazardModel(shape, self.values[STEP_COUNT:])
 
     def count_rows(self, batch: RowBatch) -> None:
         """Add the trials of one head's rows whose bins end within their intervals."""
         assert batch.label_intervals is not None
         rows = np.flatnonzero(batch.labels > 0)
-        start_levels, end_levels, delay_bins, *_ = decode_intervals(batch.label_intervals[rows])
+        start_levels, end_levels, delay_steps, *_ = decode_intervals(batch.label_intervals[rows])
+        delay_bins = delay_steps // BIN_STEP_COUNT
         bins = np.arange(1, DELAY_BIN_COUNT)
         bin_ends = (bins + 1) * BIN_LEVEL_COUNT
         trials = (start_levels < bin_ends) & (bin_ends <= end_levels) & (delay_bins <= bins)
-        self._model.add_trials(batch.hashes[rows], trials, trials & (delay_bins == bins))
+        events = trials & (delay_bins == bins)
+        self._step_counts += np.bincount(delay_steps[events.any(axis=1), 0], minlength=STEP_COUNT)
+        self._model.add_trials(batch.hashes[rows], trials, events)
+
+    def discount_rows(self, batch: RowBatch) -> Floats:
+        """Return a factor on the weight of each row, which is low if its share is uncertain.
+
+        The open rows of a new advertiser do not tell slow conversions from rare ones.
+        """
+        assert batch.label_intervals is not None
+        levels = decode_intervals(batch.label_intervals[:, 0]).end_levels
+        rows = np.flatnonzero(levels < MAX_LEVEL)
+        hazards = self._model.predict_hazards(batch.hashes[rows])
+        is_later = np.arange(1, DELAY_BIN_COUNT) >= levels[rows, None] // BIN_LEVEL_COUNT
+        variances = self._model.estimate_variances(batch.hashes[rows])
+        ratios = sum_rows(is_later * hazards * hazards / (1 - hazards) * variances)
+        ratios /= TOLERATED_VARIANCE
+        factors = np.ones(batch.row_count, np.float32)
+        factors[rows] = 1 / (1 + ratios * ratios * ratios)
+        return factors
 
     def compute_exposures(self, batch: RowBatch) -> Exposures:
         """Return those of the rows of one head."""
@@ -70,10 +110,15 @@ class DelayEstimator:
         shares = np.ones((len(rows), DELAY_BIN_COUNT + 1))
         shares[:, 0] = 0
         shares[:, 1:-1] = complements[:, ::-1].cumprod(axis=1)[:, ::-1]
+        step_counts = np.float64(PRIOR_STEP_COUNT) + self._step_counts.astype(np.float64)
+        step_sums = step_counts.reshape(DELAY_BIN_COUNT, BIN_STEP_COUNT).cumsum(axis=1)
 
         def interpolate_shares(levels: Levels, whole_share: float) -> Floats:
             bins = np.minimum(levels[rows] // BIN_LEVEL_COUNT, DELAY_BIN_COUNT - 1)
-            fractions = levels[rows] / BIN_LEVEL_COUNT - bins
+            steps = np.minimum(levels[rows] // STEP_LEVEL_COUNT, STEP_COUNT - 1)
+            remainders = steps + 1 - levels[rows] / STEP_LEVEL_COUNT
+            fractions = step_sums.take(steps) - remainders * step_counts.take(steps)
+            fractions /= step_sums[bins, -1]
             lower, upper = (shares[np.arange(len(rows)), bins + step] for step in (0, 1))
             values = np.full(batch.row_count, whole_share, np.float32)
             values[rows] = (1 - fractions) * lower + fractions * upper

@@ -34,7 +34,7 @@ Reals = NDArray[np.float64]
 
 
 class HazardModel:
-    """Adds to the sums in `values`, an array of the size `shape.value_count`."""
+    """Adds to the sums in `values`, which has the arrays of `shape.list_array_shapes`."""
 
     def __init__(self, shape: DelayShape, values: Floats) -> None:
         shapes = shape.list_array_shapes()
@@ -57,6 +57,13 @@ class HazardModel:
         for index in range(len(self._factors)):
             hazards = self._apply_term(index, hashes, hazards)
         return hazards
+
+    def estimate_variances(self, hashes: Indices) -> Reals:
+        """Return the relative variance of each result of `predict_hazards`."""
+        variances = np.zeros((len(hashes), HAZARD_COUNT))
+        for index, factors in enumerate(self._factors):
+            variances += factors[1].take(self._locate_term_slots(index, hashes), axis=0)
+        return variances
 
     def add_trials(self, hashes: Indices, trials: NDArray[np.bool_], events: NDArray[Any]) -> None:
         """`trials` and `events` have `HAZARD_COUNT` Booleans for each row of `hashes`."""
@@ -101,7 +108,10 @@ class HazardModel:
         return True
 
     def _fit_factors(self, index: int) -> Reals:
-        """Return them by slot and hazard. They are closer to 1 the less the slots differ."""
+        """Return them and their relative variances, by slot and hazard.
+
+        They are closer to 1, and more certain, the less the slots differ.
+        """
         predicted, events = self._tables[index].transpose(1, 2, 0).astype(np.float64, order="C")
         dispersions = 1 - self._hazards
         variances = predicted * dispersions[:, None]
@@ -110,10 +120,11 @@ class HazardModel:
         sensitivities = sum_rows(predicted * predicted / (variances + VARIANCE_FLOOR))
         shrinkages = dispersions * (sensitivities + 1) / np.maximum(excesses, 1e-9)
         shrinkages = shrinkages.clip(*SHRINKAGE_RANGE)[:, None]
-        return np.ascontiguousarray(((events + shrinkages) / (predicted + shrinkages)).T)
+        factors = (events + shrinkages) / (predicted + shrinkages)
+        return np.ascontiguousarray(np.stack([factors.T, 1 / (events + shrinkages).T]))
 
     def _apply_term(self, index: int, hashes: Indices, hazards: Reals) -> Reals:
-        factors = self._factors[index].take(self._locate_term_slots(index, hashes), axis=0)
+        factors = self._factors[index][0].take(self._locate_term_slots(index, hashes), axis=0)
         return np.asarray(np.minimum(hazards * factors, MAX_HAZARD))
 
     def _locate_term_slots(self, index: int, hashes: Indices) -> NDArray[np.int64]:

@@ -3,10 +3,12 @@
 import math
 from typing import NamedTuple
 
-from scatterfit.core.labels import DELAY_BIN_COUNT
+from scatterfit.core.labels import BIN_STEP_COUNT, DELAY_BIN_COUNT
 
 HAZARD_COUNT = DELAY_BIN_COUNT - 1
 """The first bin needs none."""
+STEP_COUNT = DELAY_BIN_COUNT * BIN_STEP_COUNT
+"""The histogram of all delays precedes the arrays of `DelayShape.list_array_shapes`."""
 MAX_FIELD_COUNT = 3
 """The fields on which the delays can depend."""
 TERMS = (((0,), 1), ((1,), 2), ((0, 1), 2), ((2,), 4), ((0, 1, 2), 4))
@@ -38,7 +40,7 @@ class DelayShape(NamedTuple):
 
     @property
     def value_count(self) -> int:
-        return sum(map(math.prod, self.list_array_shapes()))
+        return STEP_COUNT + sum(map(math.prod, self.list_array_shapes()))
 
 
 def create_delay_shape(field_count: int, hash_bucket_count: int) -> DelayShape:

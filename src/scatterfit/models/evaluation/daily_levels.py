@@ -5,9 +5,11 @@ from collections.abc import Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from scatterfit.config.times import MICROSECONDS_PER_DAY
+from scatterfit.core.intercept import InterceptFit
 from scatterfit.core.level_history import MAX_LAG_DAY_COUNT, DayLevel, LevelHistory
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.batches import concatenate_batches, select_rows
@@ -26,6 +28,8 @@ MAX_PROBE_HASH_COUNT = 32_768
 """Both limits apply to the probe of one weekday."""
 MAX_PROBE_VARIANCE_RATIO = 2
 """A small part of a day has only a few hours, so it does not replace the probe of a whole day."""
+LAST_ROWS_NOISE = 0.05
+"""The logit by which the last steps of training can miss the level of their rows."""
 
 
 class ShardProbes(NamedTuple):
@@ -106,6 +110,21 @@ class DailyLevels:
             day = first_open_day
         offset = forecast_offset(self._offsets, day)
         return predict_rate(self._rows["logit"], self._rows["weight"], offset) / rate
+
+    def follow_open_rows(self, fit: InterceptFit) -> InterceptFit:
+        """Return `fit` without the part that would undo a change within the open window.
+
+        The head has trained on rows that are a window newer than these days, so its offset for
+        them is about 0. That level belongs to a cycle if a closed day needs the offset 0 too.
+        Otherwise it is new, and only the difference from the nearest day remains.
+        """
+        sign = math.copysign(1, fit.offset)
+        days = self._offsets.values()
+        novelty = min((sign * day.offset + math.sqrt(day.variance) for day in days), default=0)
+        novelty = min(novelty, abs(fit.offset))
+        if (shift := min(2 * (novelty - LAST_ROWS_NOISE), novelty)) <= 0:
+            return fit
+        return replace(fit, offset=fit.offset - sign * shift, basis="open rows")
 
     def create_history(self) -> LevelHistory:
         """Return what a warm start from this run continues."""

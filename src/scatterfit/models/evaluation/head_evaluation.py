@@ -18,7 +18,7 @@ from scatterfit.core.profile import InputProfile
 from scatterfit.core.rows import RowBatch
 from scatterfit.core.schedule import sum_first_epoch
 from scatterfit.core.set_aside import SetAsidePlan
-from scatterfit.core.statistics import Statistics
+from scatterfit.core.statistics import Statistics, compute_late_entropy
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.holdout.training_sample import HeadSample
 from scatterfit.data.labels.maturity import has_window, list_delayed_labels
@@ -81,6 +81,7 @@ class HeadEvaluator:
         self._index = label_index
         self._history, self._training = select_checked_head(history, training, label_index)
         self._totals = sum_first_epoch(self._history, training)
+        self._has_open_rows = plan is not None and label_index in plan.open_label_indices
         histories = plan.level_histories if plan else ()
         self._base_levels = histories[label_index] if histories else None
 
@@ -154,6 +155,11 @@ class HeadEvaluator:
             fit, levels, labeled_rows = self._fit_intercept(shards, rows, holdout, profile)
         levels = levels or self._base_levels
         if fit is None and self._plan and self._plan.heads:
+            if self._has_open_rows and not self._plan.is_warm_start:
+                raise InvalidInputError(
+                    "the training rows with a closed window lack a class, so the share of late "
+                    "events is unknown; check data.train_range and data.label_cutoff"
+                )
             holdout = sum_totals(sums)
             fit = create_inherited_fit(self._plan.heads[self._index].base_offset)
         offset = fit.offset if fit else 0.0
@@ -164,8 +170,12 @@ class HeadEvaluator:
             totals is not None and beats_constant(totals, offset)
             for totals in (sum_scored_rows(labeled_rows), holdout)
         )
-        check_final_model(losses, self._history, self._training, offset, fits_late_label)
-        plan = self._plan if self._training.divergence_check_fraction else None
+        # Closed rows are older than what a head has last learned from open ones.
+        fits_open_rows = self._has_open_rows and (compute_late_entropy(self._history) or 1) < 1
+        if not fits_open_rows:
+            check_final_model(losses, self._history, self._training, offset, fits_late_label)
+        is_checked = self._training.divergence_check_fraction and not fits_open_rows
+        plan = self._plan if is_checked else None
         # A module without an intercept has no scored rows, but its holdout may have logits.
         has_logits = holdout or has_log_loss(losses)
         if has_logits and plan:
@@ -202,7 +212,7 @@ class HeadEvaluator:
         data, plan, training = self._data, self._plan, self._training
         assert plan is not None
         times = None
-        history = None
+        history = levels = None
         ratio = None if self._index else plan.forecast_ratio
         if encoded_times := join_rounds([shard.sample_times for shard in shards], training):
             labels = PERIOD_LABELS[self._index].get_value(profile)
@@ -232,4 +242,6 @@ class HeadEvaluator:
         )
         if start and fit and fit.basis == "all rows":
             fit = replace(fit, basis="mature rows")
+        if fit and levels and self._has_open_rows:
+            fit = levels.follow_open_rows(fit)
         return fit, history, rows[start:]

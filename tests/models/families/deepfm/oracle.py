@@ -64,19 +64,19 @@ class Oracle:
         rows, fields, layers, logits = self.run_forward_pass(batch)
         labels, weights = np.float64(batch.labels), np.float64(batch.weights)
         predictions = logits.detach().sigmoid().numpy()
-        total_weights = weights / np.where(labels, 1, negative_rates)
-        total_weights *= 1 if exposures is None else exposures.is_closed
-        self.loss_sum -= total_weights @ np.log(np.where(labels, predictions, 1 - predictions))
-        self.prediction_sum += total_weights @ predictions
-
         target_logits = logits
         if exposures is not None:
             labels = np.float64(exposures.labels)
             start, end = (logits.sigmoid() * torch.tensor(shares) for shares in exposures[:2])
             target_logits = ((end - start) / (1 - start)).logit()
-        chain_factors = torch.autograd.grad(target_logits.sum(), logits, retain_graph=True)[
-            0
-        ].numpy()
+        (chain_factors,) = torch.autograd.grad(target_logits.sum(), logits, retain_graph=True)
+        chain_factors = chain_factors.numpy()
+        gradients = chain_factors * (target_logits.detach().sigmoid().numpy() - labels)
+        gradient_ratios = 1 if exposures is None else gradients / (predictions - labels)
+        total_weights = weights * gradient_ratios / np.where(labels, 1, negative_rates)
+        self.loss_sum -= total_weights @ np.log(np.where(labels, predictions, 1 - predictions))
+        self.prediction_sum += total_weights @ predictions
+
         sampled_logits = target_logits - torch.tensor(np.log(np.float64(negative_rates)))
         slopes = torch.autograd.grad(logits.sum(), fields, retain_graph=True)[0].numpy()
         probabilities = sampled_logits.detach().sigmoid().numpy()

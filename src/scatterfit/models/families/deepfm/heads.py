@@ -3,7 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
@@ -85,7 +85,7 @@ class HeadTask:
         self._exposures: deque[Exposures | None] = deque()
         self._row_count = 0
         self.totals = Statistics()
-        """Of the closed rows."""
+        """An interval counts as the part of a closed row that it is worth."""
 
     def prepare_rows(self, batch: RowBatch) -> RowBatch:
         """Return the rows for a later `train_rows`, which gets them with the table's hashes."""
@@ -95,6 +95,10 @@ class HeadTask:
             if self._plan.dense_step_size:  # Later epochs would count each delay again.
                 self._delays.count_rows(batch)
             exposures = self._delays.compute_exposures(batch)
+            factors = self._delays.discount_rows(batch)
+            batch = replace(
+                batch, weights=factors * (1 if batch.weights is None else batch.weights)
+            )
         self._exposures.append(exposures)
         return batch
 

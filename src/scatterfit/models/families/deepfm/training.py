@@ -108,7 +108,7 @@ def train_batch(
     """Take one step per `plan.batch_size` rows, and one for the remainder.
 
     `first_row_index` counts the task's earlier rows. `log` records each changed hash bucket.
-    With `exposures`, the result describes only the closed rows, with their complete labels.
+    With `exposures`, the result is that of equivalent closed rows, including the unsampled ones.
     """
     labels = view_read_only(batch.labels)
     weights = compute_relative_weights(batch, settings.unit_weight)
@@ -132,11 +132,11 @@ def train_batch(
         raise create_divergence_error()
     predictions = workspace.predictions
     if exposures is not None:
-        labels = view_read_only(labels[exposures.is_closed])
-        negative_rates = view_read_only(negative_rates[exposures.is_closed])
-        weights, predictions = weights[exposures.is_closed], predictions[exposures.is_closed]
-    counts = count_rows(labels, None if batch.weights is None else weights)
-    return add_progressive_sums(counts, labels, weights, negative_rates, predictions)
+        weights = weights * exposures.compute_equivalent_weights(predictions)
+        counts = count_rows(targets, np.where(targets, weights, weights / negative_rates))
+    else:
+        counts = count_rows(labels, None if batch.weights is None else weights)
+    return add_progressive_sums(counts, targets, weights, negative_rates, predictions)
 
 
 @kernel_without_refcounts
