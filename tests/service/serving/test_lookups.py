@@ -17,7 +17,11 @@ import pyarrow.parquet as pq
 import pytest
 
 import scatterfit
+from scatterfit.core.rows import DEFAULT_OPTIONS
 from scatterfit.errors import InvalidInputError, InvalidJobError
+from scatterfit.models.serving import lookup_tables
+from scatterfit.models.serving.serving_input import open_local_files
+from scatterfit.service.serving.table_follower import TableFollower
 from tests.jobs import run_command
 from tests.service.serving.logs import upload_files
 from tests.service.serving.test_server import (
@@ -251,3 +255,39 @@ def test_serve_looks_up_the_latest_versions_and_follows_a_table(job):
         replace_items(pa.concat_tables([generate_items()] * 2))
         wait_until(lambda: "poll_failures_total 0.0" not in send_request(address, "/metrics")[1])
         assert request_predictions() == compute_expected(new_items)
+
+
+@pytest.mark.parametrize(
+    ("name", "values", "message"),
+    [
+        ("embedding", [[1.0] * 4] * 49 + [[1.0] * 5], "item.embedding"),
+        ("price", ["1.5"] * 49 + ["$2"], "item.price"),
+        ("id", pa.nulls(50, pa.int64()), "has a key"),
+    ],
+)
+def test_a_server_keeps_its_table_if_the_model_cannot_read_the_next(
+    job, monkeypatch, name, values, message
+):
+    monkeypatch.setattr(lookup_tables, "CHECKED_BLOCK_ROW_COUNT", 7)
+    config = job.model.description.data
+    follower = TableFollower("item", [str(Path("items").absolute())], open_local_files)
+    pq.write_table(items := generate_items(), "items")
+    assert follower.refresh_table(config, DEFAULT_OPTIONS)
+    table = follower.get_table(config)
+    pq.write_table(items.set_column(items.column_names.index(name), name, [values]), "items")
+    assert not follower.refresh_table(config, DEFAULT_OPTIONS)
+    with pytest.raises(InvalidInputError, match=message):
+        follower.refresh_table(config, DEFAULT_OPTIONS)
+    assert follower.get_table(config) is table
+
+
+@pytest.mark.parametrize("keys", [{"item": {"id": 5}}, {"item": {"price": 2}}, {"item.price": 2}])
+def test_objects_with_a_part_of_a_lookup_are_refused(job, keys):
+    model = job.model.attach_lookups(job.tables)
+    row = {"item_id": 5, "user_id": "u1", "site": "a.com"}
+    table = pa.Table.from_pylist([row | keys] * 2)
+    for form in (row | keys, table.to_pylist(), table.to_pydict(), table.to_pandas(), table):
+        with pytest.raises(InvalidInputError, match=r"item\.(category|price)"):
+            model.predict(form)
+    assert model.predict([row | {"item.id": 5}]) == model.predict(row)
+    assert model.predict([row | {"item": None}]) == model.predict(row | {"item_id": -1})

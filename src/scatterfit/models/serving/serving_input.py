@@ -29,6 +29,7 @@ from scatterfit.data.sources.content import (
 from scatterfit.data.sources.listing import list_local_files
 from scatterfit.data.sources.local import LocalStorage, translate_os_errors
 from scatterfit.errors import InvalidInputError
+from scatterfit.models.serving.supplied_objects import check_supplied_objects
 
 
 class ArrowStream(Protocol):
@@ -106,7 +107,10 @@ def convert_short_forms(
     """Like `convert_rows`, which must know which of the lookups the rows themselves supply."""
     if not config.lookups:
         return convert_rows(source, config, has_label)
-    if isinstance(source, list | tuple) and source and isinstance(source[0], Mapping):
+    has_dicts = isinstance(source, list | tuple) and source and isinstance(source[0], Mapping)
+    if has_dicts or isinstance(source, Mapping) or type(source).__module__.startswith("pandas"):
+        check_supplied_objects(source, config, tables, has_label)
+    if has_dicts:
         names = {str(key) for row in source if isinstance(row, Mapping) for key in row}
         columns = get_columns(config)._replace(lookup_tables=tables)
         prepared = prepare_config(config)

@@ -5,7 +5,7 @@ import tempfile
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from functools import partial
 from itertools import chain, groupby, starmap
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import pyarrow.parquet as pq
 from msgspec.structs import replace
@@ -28,7 +28,7 @@ from scatterfit.data.lookups.binding import bind_lookups
 from scatterfit.data.malformed_rows import check_skipped_row_count
 from scatterfit.data.order.times import get_time_kind
 from scatterfit.data.reader import RangeReader, list_whole_ranges
-from scatterfit.data.schema import get_serving_values, list_time_sources
+from scatterfit.data.schema import get_serving_values, list_lookup_columns, list_time_sources
 from scatterfit.data.times.percentile import TimeSample, find_percentile
 from scatterfit.data.times.values import has_column, has_time_column
 from scatterfit.errors import InvalidInputError, InvalidJobError
@@ -126,6 +126,7 @@ def evaluate_input(
     open_tables = partial(open_files, options.platform)
     loaded_tables = load_tables(config, options.lookups or {}, open_tables, has_label=True)
     tables = {**model.lookup_tables, **loaded_tables}
+    _check_loaded_columns(config, tables)
     with tempfile.TemporaryDirectory(prefix="scatterfit-table-") as directory:
         if is_table(source := convert_short_forms(source, config, tables, has_label=True)):
             path = f"{directory}/table"
@@ -134,6 +135,16 @@ def evaluate_input(
         config = replace(config, train=tuple(resolve_patterns(source)))
         with open_store_access(options.platform, list_input_patterns(config)) as access:
             return _evaluate_files(model, config, access, tables, options.has_positions)
+
+
+def _check_loaded_columns(config: DataConfig, tables: Mapping[str, Any]) -> None:
+    """A model's own table has only the columns of its features."""
+    for name, column_names in list_lookup_columns(config, has_label=True).items():
+        if name in tables and (absent_names := {*column_names} - {*tables[name].column_names}):
+            raise InvalidInputError(
+                f"the evaluation reads {name}.{min(absent_names)}, which load_model did not load "
+                "because no feature reads it; pass `lookups` to this function"
+            )
 
 
 def _write_table(

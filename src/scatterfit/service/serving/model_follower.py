@@ -11,6 +11,7 @@ import msgspec
 from prometheus_client import CollectorRegistry, Counter, Gauge, Info
 
 from scatterfit.data.schema import list_lookup_columns
+from scatterfit.models.interface.family import get_row_options
 from scatterfit.models.serving.export import TrainedModel, warm_up_model
 from scatterfit.models.serving.lookup_tables import check_lookup_names
 from scatterfit.models.serving.serving_input import select_latest_versions
@@ -102,7 +103,8 @@ class ModelFollower:
         assert self._model is not None
         config = self._model.description.data
         is_read = follower.name in list_lookup_columns(config, has_label=False)
-        if is_read and follower.refresh_table(config):
+        options = get_row_options(self._model.description.model)
+        if is_read and follower.refresh_table(config, options):
             self._table_loads.labels(follower.name).inc()
             self._is_stale = True
 

@@ -7,9 +7,11 @@ from typing import NamedTuple
 from scatterfit.config.data import DataConfig
 from scatterfit.core.input_files import InputFile
 from scatterfit.core.lookups import LookupRows
+from scatterfit.core.rows import RowOptions
+from scatterfit.data.features.columns import get_features
 from scatterfit.data.schema import list_lookup_columns
 from scatterfit.errors import InvalidInputError
-from scatterfit.models.serving.lookup_tables import read_listed_table
+from scatterfit.models.serving.lookup_tables import check_table_values, read_listed_table
 from scatterfit.models.serving.serving_input import FileOpener
 
 RETRY_SECONDS = 300.0
@@ -20,7 +22,7 @@ class _LoadedTable(NamedTuple):
     table: LookupRows
     files: list[InputFile]
     reading: object
-    """Equal for two models that read the same values from a table."""
+    """Equal for two models that read the same values from a table, and accept the same ones."""
 
 
 class _Refusal(NamedTuple):
@@ -46,7 +48,7 @@ class TableFollower:
         loaded = self._loaded
         return loaded.table if loaded and loaded.reading == self._describe_reading(config) else None
 
-    def refresh_table(self, config: DataConfig) -> bool:
+    def refresh_table(self, config: DataConfig, options: RowOptions) -> bool:
         """Load the table if its files or the model's columns have changed, and return whether.
 
         A directory may be half written, so a change counts once two polls have listed the same
@@ -70,6 +72,7 @@ class TableFollower:
             column_names = list_lookup_columns(config, has_label=False)[self.name]
             try:
                 table = read_listed_table(config, self.name, column_names, listed, True)
+                check_table_values(config, options, table)
             except InvalidInputError as error:
                 retry_time = time.monotonic() + RETRY_SECONDS
                 self._refusal = _Refusal(listed.files, reading, str(error), retry_time)
@@ -84,4 +87,5 @@ class TableFollower:
 
     def _describe_reading(self, config: DataConfig) -> object:
         column_names = list_lookup_columns(config, has_label=False).get(self.name)
-        return config.lookups.get(self.name), column_names
+        lengths = {field.name: field.vector.length for field in get_features(config).vector_fields}
+        return config.lookups.get(self.name), column_names, lengths, config.numeric, config.derived
