@@ -95,6 +95,9 @@ class LookupConfig(ConfigSection, frozen=True, kw_only=True, omit_defaults=True)
     method: Literal["broadcast", "exchange"] | None = None
     """Whether each worker loads the whole table, or a stage sends it only the rows that it needs.
     The default follows from the table's size. It never changes the model's bits."""
+    max_inspection_mb: Annotated[int, msgspec.Meta(ge=0, le=10**9)] = 512
+    """The client loads a table of up to this decoded size, to inspect the rows with their real
+    values. It needs about twice that memory. Of a larger table, it may see only a sample."""
     derived: dict[str, str] = msgspec.field(default_factory=dict)
     """Like `data.derived`, on one row of the table."""
     column_types: dict[str, ColumnType] = msgspec.field(default_factory=dict)

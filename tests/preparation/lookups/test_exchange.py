@@ -164,7 +164,6 @@ def test_too_many_copies_of_one_key_are_refused(is_ordered, monkeypatch):
 
 @pytest.fixture
 def skip_inspection_of_tables(monkeypatch):
-    monkeypatch.setattr(creation, "MAX_BROADCAST_SIZE", 0)
     monkeypatch.setattr(creation, "MAX_SCANNED_SIZE", 0)
     monkeypatch.setattr(creation, "SAMPLE_ROW_COUNT", 50)
 
@@ -180,9 +179,41 @@ def skip_inspection_of_tables(monkeypatch):
 def test_the_stage_refuses_what_inspection_cannot_see(ids, message):
     write_user_logs(range(1000), range(1000))
     write_files(pa.table({"id": ids, "serial": range(1000)}), "table", "parquet")
-    asyncio.run(inspect_inputs(load_job(create_user_job()), None))
+    job = create_user_job(max_inspection_mb=0)
+    asyncio.run(inspect_inputs(load_job(job), None))
     with pytest.raises(InvalidInputError, match=f"data.lookups.user: {message}"):
-        LocalExchange(create_user_job(), 3)
+        LocalExchange(job, 3)
+
+
+def inspect_substitutes(**data):
+    write_user_logs(range(5000), range(5000))
+    table = pa.table({"id": range(5000), "serial": np.arange(5000) / 5000 + 7})
+    write_files(table, "table", "parquet", 1, 500)
+    job = create_user_job(max_inspection_mb=0)
+    job["data"] |= data
+    return asyncio.run(inspect_inputs(load_job(job), None))
+
+
+@pytest.mark.usefixtures("skip_inspection_of_tables")
+def test_substitutes_span_a_sorted_table(caplog):
+    inputs = inspect_substitutes(categorical=["key"], numeric=["user.serial"])
+    (boundaries,) = (f.boundaries for f in inputs.train.config.features.fields if f.boundaries)
+    assert boundaries[0] < 7.2
+    assert boundaries[-1] > 7.8
+    assert "raise its max_inspection_mb from 0 to 1" in caplog.text
+
+
+@pytest.mark.usefixtures("skip_inspection_of_tables")
+@pytest.mark.parametrize(
+    "data", [{"numeric": ["mixed"]}, {"weight": "mixed"}, {"filter": "mixed > 0"}]
+)
+def test_statistics_of_an_expression_on_substitutes_are_refused(data):
+    derived = {"mixed": "key / user.serial"}
+    inspect_substitutes(derived=derived, categorical=["mixed"])
+    with pytest.raises(
+        InvalidInputError, match=r"data\.lookups\.user with others.*max_inspection_mb"
+    ):
+        inspect_substitutes(derived=derived, **data)
 
 
 def test_files_of_a_table_may_differ_in_their_types():

@@ -1,18 +1,19 @@
 """Describes the lookup tables at submission, and gives inspection the looked-up columns."""
 
+import logging
 import math
 import threading
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
-from typing import NamedTuple
+from itertools import chain
 
 import numpy as np
 import pyarrow as pa
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.lookups import list_read_lookups
+from scatterfit.config.lookups import find_lookup, list_read_lookups, resolve_input_names
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TailSource
 from scatterfit.core.lookups import NO_ROW, LookupRows
 from scatterfit.core.rows import RowBatch
@@ -47,20 +48,20 @@ from scatterfit.preparation.lookups.spec import LookupInput
 from scatterfit.preparation.lookups.table import LookupTable
 
 MAX_BROADCAST_SIZE = 256 << 20
-"""The decoded bytes of all tables that every worker holds, and of each that inspection loads."""
+"""The decoded bytes of all tables that every worker holds."""
 SIZE_TOLERANCE = 1.5
-"""Inspection stops loading a table that exceeds that size by this factor, despite its sample."""
+"""Inspection stops loading a table that exceeds `max_inspection_mb` by this factor."""
 MAX_SCANNED_SIZE = 2 << 30
 """For small logs, inspection selects their keys from a table of up to this many stored bytes."""
 SAMPLE_COUNT = 8
 SAMPLE_ROW_COUNT = 20_000
 MESSAGE_ROW_COUNT = 5000
 SUBSTITUTE_MISS_PERIOD = 64
+MAX_SUBSTITUTE_RANGE_COUNT = 64
+SUBSTITUTE_READ_SIZE = 512 << 20
+"""Limits the ranges beyond `SAMPLE_COUNT`, each of which may need a whole row group."""
 
-
-class _Sample(NamedTuple):
-    table: LookupInput
-    parts: list[TableRows]
+_logger = logging.getLogger(__name__)
 
 
 class _SubstituteTable:
@@ -131,6 +132,38 @@ class InspectedTables(LookupSource):
         tables = {name: self._get_table(name)[1] for name in self._columns}
         return [name for name, table in tables.items() if isinstance(table, _SubstituteTable)]
 
+    def check_substitutes(self, inherited_names: Collection[str]) -> None:
+        """Raise `InvalidInputError` if the model would depend on values that no row has.
+
+        A substitute is independent of the row's other columns, so an expression of both has another
+        distribution. The features `inherited_names` have the bins and scales of a warm start.
+        """
+        config = self._config
+        names = self.list_substituted_names()
+        binned = [n for n in (*config.numeric, *config.vectors) if n not in inherited_names]
+        columns = filter(None, [*binned, config.weight, *config.label_columns])
+        inputs = {repr(column): resolve_input_names(config, [column]) for column in columns}
+        inputs["data.filter"] = resolve_input_names(config, (), has_filter=True)
+        for subject, input_names in inputs.items():
+            origins = {find_lookup(config, input_name) for input_name in input_names}
+            if len(origins) > 1 and (name := next((n for n in names if n in origins), None)):
+                raise InvalidInputError(
+                    f"{subject} combines columns of data.lookups.{name} with others, so inspection "
+                    f"needs that table's real rows; {self._describe_limit(name)}. A categorical "
+                    "feature, such as a rounded number, needs no inspection"
+                )
+        for name in filter(list_read_lookups(config, binned).__contains__, names):
+            _logger.warning(
+                f"note: the bins and scales of the columns of data.lookups.{name} come from a "
+                "sample of that table, in which a frequent key counts no more than a rare one; for "
+                f"those of the rows, {self._describe_limit(name)}"
+            )
+
+    def _describe_limit(self, name: str) -> str:
+        size_mb = math.ceil(self._get_table(name)[0].decoded_size / 2**20)
+        limit = self._config.lookups[name].max_inspection_mb
+        return f"raise its max_inspection_mb from {limit} to {size_mb}"
+
     def describe_tables(self) -> dict[str, LookupInput]:
         """Return the tables that the job reads. The smallest ones are broadcast.
 
@@ -144,7 +177,7 @@ class InspectedTables(LookupSource):
             names = list(dict.fromkeys([*self._columns.get(name, ()), *names]))
             if names != self._columns.get(name):
                 with suppress(InvalidInputError):  # The gate then reports the missing column.
-                    tables[name] = self._sample_table(name, names).table
+                    tables[name] = self._describe_table(name, names)
         free_size = MAX_BROADCAST_SIZE
         for name in sorted(
             tables, key=lambda name: (name not in join_names, tables[name].decoded_size)
@@ -164,21 +197,24 @@ class InspectedTables(LookupSource):
                 self._tables[name] = self._inspect_table(name)
             return self._tables[name]
 
-    def _sample_table(self, name: str, column_names: Sequence[str]) -> _Sample:
+    def _describe_table(self, name: str, column_names: Sequence[str]) -> LookupInput:
         arguments = name, self._config, column_names, self._table_files[name], self.inner_source
         table_config = create_table_config(self._config, name, column_names)
         with name_lookup(name):
-            return call_with_types(partial(_sample_table, *arguments), table_config)
+            return call_with_types(partial(_describe_table, *arguments), table_config)
 
     def _inspect_table(self, name: str) -> tuple[LookupInput, LookupRows]:
         config, source, files = self._config, self.inner_source, self._table_files[name]
         column_names = self._columns[name]
-        described, parts = self._sample_table(name, column_names)
+        described = self._describe_table(name, column_names)
         load_rows = partial(load_columns, name, config, column_names, files, source)
-        if described.decoded_size <= MAX_BROADCAST_SIZE:
-            max_size = round(SIZE_TOLERANCE * MAX_BROADCAST_SIZE)
+        max_size = config.lookups[name].max_inspection_mb << 20
+        if described.decoded_size <= max_size:
+            max_size = round(SIZE_TOLERANCE * max_size)
             with suppress(TableSizeError):
                 table = load_rows(max_size=max_size)
+                if table.size > SIZE_TOLERANCE * described.decoded_size > 0:
+                    described = _scale_table(described, table.size / described.decoded_size)
                 return replace(described, time_kind=table.time_kind), table
             described = _scale_table(described, max_size / max(1, described.decoded_size))
         has_small_logs = sum(file.size for file in self._row_files) <= SMALL_INPUT_SIZE
@@ -187,6 +223,7 @@ class InspectedTables(LookupSource):
             table = load_rows(selected_keys=keys)
             return replace(described, time_kind=table.time_kind), table
         with name_lookup(name):
+            parts = _read_even_sample(name, config, described, source)
             check_not_empty(parts, files)
             row_count = sum(len(part.keys) for part in parts)
             arguments = (parts, column_names, described.file_format, described.time_kind)
@@ -218,15 +255,15 @@ def _scale_table(table: LookupInput, factor: float) -> LookupInput:
     return replace(table, **{name: math.ceil(factor * getattr(table, name)) for name in names})
 
 
-def _sample_table(
+def _describe_table(
     name: str,
     config: DataConfig,
     column_names: Sequence[str],
     files: Sequence[InputFile],
     source: FileSource,
     table_config: DataConfig,
-) -> _Sample:
-    """Read the first rows of files that are drawn by their sizes."""
+) -> LookupInput:
+    """Estimate the sizes from the first rows of files that are drawn by their sizes."""
     ends = np.cumsum([0, *(file.size for file in files)])[1:]
     if not (len(ends) and ends[-1]):
         check_not_empty([], files)
@@ -242,15 +279,13 @@ def _sample_table(
         return head.size, list(iterate_table_rows(name, reader, files, [head]))
 
     totals = np.zeros(3)
-    parts: list[TableRows] = []
     heads = map_ahead(read_head, indices.tolist(), layout.limit_concurrency(4))
     for (size, batches), draw_count in zip(heads, draw_counts, strict=True):
         head_parts = list(decoder.decode_batches(batches))
         row_count = sum(len(part.keys) for part in head_parts)
         sizes = row_count, _measure_encoding(head_parts), sum(p.size for p in head_parts)
         totals += np.array(sizes) * (draw_count * ends[-1] / SAMPLE_COUNT / size)
-        parts += head_parts
-    table = LookupInput(
+    return LookupInput(
         files=tuple(files),
         config=table_config,
         requires_times=False,
@@ -261,4 +296,27 @@ def _sample_table(
         column_names=tuple(column_names),
         time_kind=decoder.time_kind,
     )
-    return _Sample(table, parts)
+
+
+def _read_even_sample(
+    name: str, config: DataConfig, table: LookupInput, source: FileSource
+) -> list[TableRows]:
+    """Read evenly spaced ranges, because a table's order often correlates with its values."""
+    files, layout = table.files, table.layout
+    count = int(SUBSTITUTE_READ_SIZE / max(1, layout.unit_size * layout.read_fraction))
+    count = min(max(count, SAMPLE_COUNT), MAX_SUBSTITUTE_RANGE_COUNT)
+    starts = np.cumsum([0, *(file.size for file in files)])
+    stride = math.ceil(table.size / count)
+    size = min(stride, math.ceil(SAMPLE_COUNT * SAMPLE_ROW_COUNT / count * layout.row_size))
+    reader = create_table_reader(table.config, files, source)
+
+    def read_range(position: int) -> list[RowBatch]:
+        index = int(starts.searchsorted(position, "right")) - 1
+        start = position - int(starts[index])
+        part = FileRange(index, start, min(start + size, files[index].size))
+        return list(iterate_table_rows(name, reader, files, [part]))
+
+    positions = range((stride - size) // 2, table.size, stride)
+    batches = chain.from_iterable(map_ahead(read_range, positions, layout.limit_concurrency(4)))
+    decoder = TableDecoder(config.lookups[name], table.column_names, table.time_kind)
+    return list(decoder.decode_batches(batches))

@@ -171,6 +171,10 @@ def _inspect_selection(
     holdout_files = selection.holdout
     may_tune = job.training.tune and job.model.type in TUNED_TYPES and not base
     tables = open_tables(config, selection, storage)
+    if tables and join_types is None:
+        tables.check_substitutes(
+            [field.name for field in get_features(base).fields] if base else ()
+        )
     source: TailSource = tables or storage
     labelling = Labelling(source)
     if config.row_id:
