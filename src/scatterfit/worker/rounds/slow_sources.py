@@ -1,4 +1,4 @@
-"""Starts a second attempt of a source on a slow host within seconds. See journal/join-cost.md.
+"""Starts a second attempt of a source on a slow host. See journal/join-on-uneven-hosts.md.
 
 A phase lasts as long as its slowest source, which cannot be divided without more requests of every
 owner. So a slow worker starts its successor early, and both run until one has stored the output.
@@ -29,7 +29,7 @@ SLOW_RATIO = 1.45
 """A successor starts about half a task late, so it would not overtake a faster worker."""
 MAX_DOWNLOADING_FRACTION = 0.9
 """A worker that always has a pending download is limited by its link or by a bucket."""
-MAX_SHARD_COUNT = 2
+MAX_CHECKED_SHARD_COUNT = 2
 """Of a worker. If it has more, thieves relieve it as soon as a successor would."""
 
 
@@ -41,7 +41,9 @@ class SpeedCheck:
         self._scope = scope
         self._rows = rows
         is_launched = not (worker.invocation.elapsed_seconds or worker.supervisor.control.phase)
-        has_few_shards = len(worker.get_shards(worker.claim_manager.own_index)) <= MAX_SHARD_COUNT
+        has_few_shards = (
+            len(worker.get_shards(worker.claim_manager.own_index)) <= MAX_CHECKED_SHARD_COUNT
+        )
         self._is_due = worker.stage.spec.has_phases and is_launched and has_few_shards
         self._has_successor = False
 
