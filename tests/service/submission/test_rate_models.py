@@ -5,7 +5,9 @@ import pandas as pd
 import pytest
 
 import scatterfit
+from scatterfit.data.negatives.rate_fitting import fit_rate_model
 from scatterfit.models.interface import sampling_defaults
+from scatterfit.service.submission import rate_models
 from tests.platforms.test_toy_platform import ToyPlatform
 from tests.service.submission.time_helpers import inspect_job
 from tests.streams import DAY, create_data, generate_rows, split_streams
@@ -65,6 +67,25 @@ def test_model_finds_the_click_rates_of_the_sites(tmp_path, layout):
     assert multipliers[0] == pytest.approx(expected[0], rel=0.15)
     assert multipliers[1:15].mean() == pytest.approx(expected[1], rel=0.15)
     assert multipliers[15:].max() < 0.3
+
+
+def test_late_rows_do_not_shorten_the_samples(tmp_path, monkeypatch):
+    """Each file's first rows are a month late, so its range says little about its other rows."""
+    data = write_input(tmp_path, "streams")
+    for path in tmp_path.glob("rows/*/*"):
+        rows = pd.read_parquet(path)
+        rows.loc[:2, "ts"] -= 30 * DAY
+        rows.to_parquet(path, index=False, row_group_size=5000)
+    row_counts = []
+
+    def fit_model(samples, field_indices):
+        row_counts.extend(sample.row_count for sample in samples)
+        return fit_rate_model(samples, field_indices)
+
+    monkeypatch.setattr(rate_models, "POSITIVE_COUNT", 2000)
+    monkeypatch.setattr(rate_models, "fit_rate_model", fit_model)
+    summary = inspect_job(**data).train.summary
+    assert sum(row_counts) == pytest.approx(2000 / summary.positive_rate, rel=0.2)
 
 
 def test_events_of_other_days_give_no_model(tmp_path):

@@ -55,6 +55,7 @@ def read_matched_samples(
             return None
         file_index, start = position
         end = min(start + size, train.files[file_index].size)
+        start = max(0, end - size)  # Near the end of a file, the run would be too short.
         rows = collect_batches(reader.read_range(FileRange(file_index, start, end)), columns)
         if rows.row_keys is None:
             return None
@@ -104,13 +105,14 @@ def _read_events(
 def _locate_time(train: Dataset, time: float) -> tuple[int, int] | None:
     """Return the index of a file and an offset in it at which the rows have about `time`.
 
-    Late rows lower the start of a file's range, so the range that ends first is the nearest.
+    Late rows lower the start of a file's range. So the range that ends first is the nearest, and
+    most of its rows follow the ends of the earlier files.
     """
     ranges = [file.time_range for file in train.files if file.size and file.time_range]
-    ranges = [(start, end) for start, end in ranges if start <= time < end]
-    if not ranges:
+    if not (containing := [(start, end) for start, end in ranges if start <= time < end]):
         return None
-    start, end = nearest = min(ranges, key=lambda bounds: bounds[1])
+    start, end = nearest = min(containing, key=lambda bounds: bounds[1])
+    start = max([start, *(other_end for _, other_end in ranges if other_end <= time)])
     # The files of one partition may all have its range.
     indices = [i for i, file in enumerate(train.files) if file.size and file.time_range == nearest]
     index, fraction = divmod(len(indices) * (time - start) / (end - start), 1)
