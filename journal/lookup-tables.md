@@ -59,5 +59,6 @@ one for each column. Rows of a fixed width would need only one.
 - With epoch milliseconds in the rows and seconds in the table, every row got the latest version, and the holdout's AUC was 1.0. Such
   rows are now refused.
 - Substitutes for a large table came from the heads of its files. A column that correlates with the table's order then got bins for
-  0.4% of its range, and an AUC of 0.50 instead of 0.75. They now come from the whole table. No sample helps `offer / item.price`, whose
-  AUC fell from 0.72 to 0.50, so that needs the real table. A scan for the keys of each sample would lift the limit.
+  0.4% of its range, and an AUC of 0.50 instead of 0.75. No sample helps `offer / item.price`, whose AUC fell from
+  0.72 to 0.50. Inspection now scans a table for the keys of its samples, which restores both. The wide job's 21 GB would take the client
+  minutes, so such a table keeps substitutes from evenly spaced ranges, and an expression that needs real pairs is refused.

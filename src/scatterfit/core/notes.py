@@ -6,12 +6,14 @@ from contextlib import contextmanager
 from contextvars import ContextVar
 
 _notes: ContextVar[list[str]] = ContextVar("notes")
+_is_held = ContextVar("is_held", default=False)
 _logger = logging.getLogger(__name__)
 
 
 def log_note(text: str) -> None:
     _notes.get([]).append(text)
-    _logger.warning("note: %s", text)
+    if not _is_held.get():
+        _logger.warning("note: %s", text)
 
 
 @contextmanager
@@ -22,3 +24,14 @@ def collect_notes() -> Iterator[list[str]]:
         yield _notes.get()
     finally:
         _notes.reset(token)
+
+
+@contextmanager
+def hold_notes() -> Iterator[list[str]]:
+    """Like `collect_notes`, but log nothing. That is for an attempt which may be discarded."""
+    token = _is_held.set(True)
+    try:
+        with collect_notes() as notes:
+            yield notes
+    finally:
+        _is_held.reset(token)

@@ -16,6 +16,7 @@ from scatterfit.data.negatives import rate_fitting
 from scatterfit.data.negatives.training_reader import TrainingReader
 from scatterfit.data.profile.lookups import check_requested
 from scatterfit.data.reader import RangeReader
+from scatterfit.data.sampling import sampler
 from scatterfit.data.sources.local import LocalStorage
 from scatterfit.errors import InvalidInputError
 from scatterfit.models.interface import sampling_defaults
@@ -247,3 +248,49 @@ def test_vectors_survive_packing_by_only_some_owners(kind):
         expected = [value for index in indices for value in values[index][1:]]
         actual = rows.take_columns(np.arange(len(expected)))["vector"]
         assert (actual.type, actual.to_pylist()) == (arrays[0].type, expected)
+
+
+@pytest.mark.parametrize("has_small_logs", [True, False])
+@pytest.mark.parametrize(
+    "data",
+    [
+        {"numeric": ["ratio"], "derived": {"ratio": "key / (user.serial + 1)"}},
+        {"numeric": ["rest"], "derived": {"rest": "(user.serial - key)::utinyint"}},
+        {"filter": "user.serial - key BETWEEN 0 AND 49"},
+        {"vectors": ["user.vector"], "holdout": "holdout"},
+    ],
+)
+def test_scans_give_inspection_the_values_of_the_whole_table(data, has_small_logs, monkeypatch):
+    monkeypatch.setattr(creation, "SAMPLE_ROW_COUNT", 50)
+    if not has_small_logs:
+        monkeypatch.setattr(sampler, "SMALL_INPUT_SIZE", 0)
+    keys = np.random.default_rng(0).integers(0, 20_000, 60_000)
+    write_user_logs(keys[:50_000], range(50_000))
+    holdout = pa.table({"label": keys % 3 == 0, "key": keys, "time": create_times(keys.tolist())})
+    write_files(holdout[50_000:], "holdout", "parquet")
+    ids = np.arange(19_000)
+    vectors = [None if key % 1000 < 990 else [key / 7, 1.0] for key in ids.tolist()]
+    write_files(
+        pa.table({"id": ids, "serial": ids + ids % 99, "vector": vectors}), "table", "parquet"
+    )
+
+    def inspect_rows(limit):
+        job = create_user_job(max_inspection_mb=limit) | {"training": {}}
+        job["data"] |= data
+        inputs = asyncio.run(inspect_inputs(load_job(job), None))
+        return inputs.train.summary, inputs.train.config.features, inputs.tuned
+
+    assert inspect_rows(0) == inspect_rows(512)
+
+
+@pytest.mark.parametrize("method", ["broadcast", "exchange"])
+def test_quoted_numbers_of_a_json_table_are_strings(method):
+    write_user_logs(np.arange(600) % 4, range(600))
+    table = pa.table({"id": range(4), "serial": range(4), "version": ["2.1", "2.10", "3", "4"]})
+    write_files(table, "table", "jsonl")
+    job = create_user_job(method=method)
+    job["data"]["filter"] = "user.version = '2.1'"
+    assert asyncio.run(inspect_inputs(load_job(job), None)).train.summary.row_count == 150
+    if method == "exchange":
+        local = LocalExchange(job, 3)
+        assert sum(rows.row_count for rows in local.read_rows(local.inputs.train.request)) == 150

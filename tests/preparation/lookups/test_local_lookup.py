@@ -171,3 +171,12 @@ def test_an_invalid_job_is_refused(data, message):
     job = {"train": "logs", "time": "time", "categorical": ["a"], "lookups": {"user": LOOKUP}}
     with pytest.raises(InvalidJobError, match=message):
         load_job({"data": job | data})
+
+
+@pytest.mark.parametrize("file_format", FORMATS)
+def test_the_key_na_is_not_missing(file_format):
+    table = pa.table({"id": ["NA", "EU", "NULL"], "serial": [1, 2, 3]})
+    table = load_users(table, file_format, time=None)
+    keys = pa.array(["EU", "NA", "NULL", None])
+    for array in (keys, keys.dictionary_encode(), keys.cast(pa.string_view())):
+        assert table.find_rows([array]).tolist() == [1, 0, -1, -1]

@@ -4,10 +4,11 @@ from collections.abc import Sequence
 
 import numpy as np
 import pyarrow as pa
+import pyarrow.compute as pc
 from numpy.typing import NDArray
 
 from scatterfit.core.input_files import TimeKind
-from scatterfit.data.arrow.columns import ColumnTypeError, view_numbers
+from scatterfit.data.arrow.columns import STRING_TYPES, ColumnTypeError, replace_views, view_numbers
 from scatterfit.data.arrow.row_keys import hash_keys
 from scatterfit.data.arrow.row_times import convert_times, rank_times
 from scatterfit.data.date_notations import parse_partition_time
@@ -32,6 +33,8 @@ MIN_EPOCH_NUMBER = 1e7
 MIN_UNIT_RATIO = 20
 """Epoch seconds are about 90 times a date such as 20260301, and other units differ by more."""
 
+_NA_HASH = (0x9E3779B97F4A7C15, 0xC2B2AE3D27D4EB4F)
+
 
 class KeyColumnError(Exception):
     """One column of a key has a type or a value that cannot be a key."""
@@ -48,10 +51,22 @@ def compute_keys(arrays: Sequence[pa.Array], times: Integers | int) -> Keys:
     keys[:, TIME] = times
     for index, array in enumerate(arrays):
         try:
-            _absorb_hashes(keys, hash_keys(_convert_key_type(array)))
+            _absorb_hashes(keys, _hash_column(_convert_key_type(array)))
         except ColumnTypeError as error:
             raise KeyColumnError(index, str(error)) from None
     return keys
+
+
+def _hash_column(array: pa.Array) -> NDArray[np.uint64]:
+    """Unlike a row id, the key `NA` is not missing, because it names a country and a region."""
+    hashes = hash_keys(array)
+    kind = array.type.value_type if pa.types.is_dictionary(array.type) else array.type
+    if kind in STRING_TYPES and len(hashes) - np.count_nonzero(hashes[:, 0]) > array.null_count:
+        rows = np.flatnonzero(hashes[:, 0] == 0)
+        texts = replace_views(array).take(rows).cast(pa.large_binary())
+        is_code = pc.equal(texts, b"NA").fill_null(False).to_numpy(zero_copy_only=False)
+        hashes[rows[is_code]] = _NA_HASH
+    return hashes
 
 
 def _convert_key_type(array: pa.Array) -> pa.Array:

@@ -16,13 +16,18 @@ from scatterfit.data.arrow.columns import (
 )
 from scatterfit.data.arrow.lists import flatten_lists, is_list_type
 
+MAX_STRING_ARRAY_SIZE = 2**31 - 1
+
 
 def normalize_array(array: pa.Array) -> pa.Array:
-    """Return `array` without dictionaries and views, and with offsets for any number of rows."""
+    """Return `array` without dictionaries and views, and with offsets for any number of rows.
+
+    `pa.string()` is kept, because in JSON lines it means that all values were quoted.
+    """
     array = replace_views(array)
     if pa.types.is_dictionary(array.type):
         array = array.dictionary.take(array.indices)
-    if array.type in STRING_TYPES:
+    if array.type in STRING_TYPES and array.type != pa.string():
         return array.cast(pa.large_binary() if array.type in BINARY_TYPES else pa.large_string())
     if is_list_type(array.type) and not pa.types.is_map(array.type):
         offsets, elements = flatten_lists(array)
@@ -74,7 +79,15 @@ def cast_array(array: pa.Array, kind: pa.DataType) -> pa.Array:
 def concatenate_chunks(chunks: Sequence[pa.Array]) -> pa.Array:
     """Return the normalized `chunks` as one array, with a further last row that is null."""
     kind = unify_types(chunk.type for chunk in chunks)
+    if sum(chunk.nbytes for chunk in chunks) > MAX_STRING_ARRAY_SIZE:
+        kind = _widen_strings(kind)
     return pa.concat_arrays([*(cast_array(chunk, kind) for chunk in chunks), pa.nulls(1, kind)])
+
+
+def _widen_strings(kind: pa.DataType) -> pa.DataType:
+    if pa.types.is_large_list(kind):
+        return pa.large_list(_widen_strings(kind.value_type))
+    return pa.large_string() if kind == pa.string() else kind
 
 
 def concatenate_keys(chunks: Sequence[pa.Array]) -> pa.Array:

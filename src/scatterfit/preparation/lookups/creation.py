@@ -1,30 +1,28 @@
 """Describes the lookup tables at submission, and gives inspection the looked-up columns."""
 
-import logging
 import math
 import threading
 from collections.abc import Callable, Collection, Mapping, Sequence
 from contextlib import suppress
 from functools import partial
 from itertools import chain
+from typing import TypeVar
 
 import numpy as np
-import pyarrow as pa
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.lookups import find_lookup, list_read_lookups, resolve_input_names
 from scatterfit.core.input_files import FileRange, FileSource, InputFile, TailSource
-from scatterfit.core.lookups import NO_ROW, LookupRows
+from scatterfit.core.lookups import LookupRows
+from scatterfit.core.notes import hold_notes, log_note
 from scatterfit.core.rows import RowBatch
 from scatterfit.data.expressions.typed_calls import call_with_types
 from scatterfit.data.formats.interface import Cursor, RowRequest
 from scatterfit.data.formats.lookup_source import LookupSource
-from scatterfit.data.lookups.keys import HIGH, LOW, Integers, Keys
-from scatterfit.data.sampling.sampler import SMALL_INPUT_SIZE
 from scatterfit.data.schema import list_lookup_columns
 from scatterfit.data.sources.reading import map_ahead
-from scatterfit.errors import InvalidInputError
+from scatterfit.errors import InvalidInputError, InvalidJobError
 from scatterfit.preparation.lookups.loading import (
     TableDecoder,
     TableRows,
@@ -36,55 +34,31 @@ from scatterfit.preparation.lookups.loading import (
     load_columns,
 )
 from scatterfit.preparation.lookups.messages import encode_table_rows
+from scatterfit.preparation.lookups.partial_tables import ScannedTable, SubstituteTable
 from scatterfit.preparation.lookups.reading import (
     create_table_config,
     create_table_reader,
     iterate_table_rows,
     name_lookup,
 )
-from scatterfit.preparation.lookups.row_keys import read_all_keys
 from scatterfit.preparation.lookups.sources import add_tables
 from scatterfit.preparation.lookups.spec import LookupInput
-from scatterfit.preparation.lookups.table import LookupTable
 
 MAX_BROADCAST_SIZE = 256 << 20
 """The decoded bytes of all tables that every worker holds."""
 SIZE_TOLERANCE = 1.5
 """Inspection stops loading a table that exceeds `max_inspection_mb` by this factor."""
 MAX_SCANNED_SIZE = 2 << 30
-"""For small logs, inspection selects their keys from a table of up to this many stored bytes."""
+"""Inspection selects the keys of its samples from a table of up to this many stored bytes."""
+MAX_SCAN_COUNT = 6
 SAMPLE_COUNT = 8
 SAMPLE_ROW_COUNT = 20_000
 MESSAGE_ROW_COUNT = 5000
-SUBSTITUTE_MISS_PERIOD = 64
 MAX_SUBSTITUTE_RANGE_COUNT = 64
 SUBSTITUTE_READ_SIZE = 512 << 20
 """Limits the ranges beyond `SAMPLE_COUNT`, each of which may need a whole row group."""
 
-_logger = logging.getLogger(__name__)
-
-
-class _SubstituteTable:
-    """Stands for a table that inspection cannot read, by giving each key one of its sampled rows.
-
-    The values then have about the right types and distributions, but say nothing about a label.
-    """
-
-    def __init__(self, sample: LookupTable, row_count: int) -> None:
-        self._sample = sample
-        self._row_count = row_count
-        self.file_format = sample.file_format
-        self.time_kind = sample.time_kind
-        self.max_time = sample.max_time
-
-    def search_keys(self, keys: Keys) -> Integers:
-        is_missed = (keys[:, HIGH] == 0) | (keys[:, LOW] % SUBSTITUTE_MISS_PERIOD == 0)
-        return np.where(is_missed, NO_ROW, (keys[:, HIGH] >> 1) % self._row_count)
-
-    def take_columns(
-        self, indices: Integers, names: Sequence[str] | None = None
-    ) -> dict[str, pa.Array]:
-        return self._sample.take_columns(indices, names)
+Result = TypeVar("Result")
 
 
 class InspectedTables(LookupSource):
@@ -98,19 +72,15 @@ class InspectedTables(LookupSource):
         source: TailSource,
         config: DataConfig,
         table_files: Mapping[str, Sequence[InputFile]],
-        row_files: Sequence[InputFile],
         further_columns: Mapping[str, Sequence[str]],
     ) -> None:
-        """`row_files` are all files that will be read through this source.
-
-        `further_columns` are those of the gate's incumbent, which a table need not have any more.
-        """
+        """`further_columns` are those of the gate's incumbent, which a table may now lack."""
         super().__init__(source)
         self.read_tails = source.read_tails
         self.map_file_groups = source.map_file_groups
         self._config = config
         self._table_files = table_files
-        self._row_files = row_files
+        self._may_scan = False
         self._columns = list_lookup_columns(config, has_label=True)
         self._further_columns = further_columns
         self._tables: dict[str, tuple[LookupInput, LookupRows]] = {}
@@ -124,13 +94,52 @@ class InspectedTables(LookupSource):
         open_cursor: Callable[[RowRequest], Cursor],
     ) -> Cursor:
         names = list_lookup_columns(request.config, not request.is_prediction)
-        tables = {name: self._get_table(name)[1] for name in names if name in self._columns}
+        # A request for only the keys has its own tables, and must not cause a scan.
+        skipped_names = request.columns.lookup_key_names
+        tables = {
+            name: self._get_table(name)[1]
+            for name in names
+            if name in self._columns and name not in skipped_names
+        }
         return open_cursor(add_tables(request, tables))
+
+    def call_with_scans(self, inspect_rows: Callable[[], Result]) -> Result:
+        """Repeat `inspect_rows` until the scans of the large tables have had all of its keys.
+
+        The result, the error and the notes are those of the last attempt, whose values were real.
+        """
+        self._may_scan = True
+        for scan_count in range(MAX_SCAN_COUNT + 1):
+            error = None
+            with hold_notes() as notes:
+                try:
+                    result = inspect_rows()
+                except (InvalidInputError, InvalidJobError) as caught:
+                    error = caught
+            tables = {
+                name: table
+                for name, (_, table) in self._tables.items()
+                if isinstance(table, ScannedTable) and table.has_requests
+            }
+            if not tables:
+                break
+            if scan_count == MAX_SCAN_COUNT:
+                raise InvalidInputError(
+                    f"data.lookups.{min(tables)}: inspection needs more keys than {scan_count} "
+                    f"scans of the table select; {self._describe_limit(min(tables))}"
+                )
+            for table in tables.values():
+                table.load_requested_rows(has_failed=error is not None)
+        for note in notes:
+            log_note(note)
+        if error is not None:
+            raise error
+        return result
 
     def list_substituted_names(self) -> list[str]:
         """Return the lookups for which rows do not get their real values."""
         tables = {name: self._get_table(name)[1] for name in self._columns}
-        return [name for name, table in tables.items() if isinstance(table, _SubstituteTable)]
+        return [name for name, table in tables.items() if type(table) is SubstituteTable]
 
     def check_substitutes(self, inherited_names: Collection[str]) -> None:
         """Raise `InvalidInputError` if the model would depend on values that no row has.
@@ -153,16 +162,14 @@ class InspectedTables(LookupSource):
                     "feature, such as a rounded number, needs no inspection"
                 )
         for name in filter(list_read_lookups(config, binned).__contains__, names):
-            _logger.warning(
-                f"note: the bins and scales of the columns of data.lookups.{name} come from a "
+            log_note(
+                f"the bins and scales of the columns of data.lookups.{name} come from a "
                 "sample of that table, in which a frequent key counts no more than a rare one; for "
                 f"those of the rows, {self._describe_limit(name)}"
             )
 
     def _describe_limit(self, name: str) -> str:
-        size_mb = math.ceil(self._get_table(name)[0].decoded_size / 2**20)
-        limit = self._config.lookups[name].max_inspection_mb
-        return f"raise its max_inspection_mb from {limit} to {size_mb}"
+        return _describe_limit(self._config, name, self._get_table(name)[0])
 
     def describe_tables(self) -> dict[str, LookupInput]:
         """Return the tables that the job reads. The smallest ones are broadcast.
@@ -217,18 +224,24 @@ class InspectedTables(LookupSource):
                     described = _scale_table(described, table.size / described.decoded_size)
                 return replace(described, time_kind=table.time_kind), table
             described = _scale_table(described, max_size / max(1, described.decoded_size))
-        has_small_logs = sum(file.size for file in self._row_files) <= SMALL_INPUT_SIZE
-        if has_small_logs and described.size * described.layout.read_fraction <= MAX_SCANNED_SIZE:
-            keys = read_all_keys(config, name, self._row_files, source, described)
-            table = load_rows(selected_keys=keys)
-            return replace(described, time_kind=table.time_kind), table
+        if not self._may_scan and name in list_read_lookups(config, [config.weight], True):
+            raise InvalidInputError(
+                f"data.lookups.{name}: a chain compares the rows that data.filter and data.weight "
+                f"select, so it needs this whole table; {_describe_limit(config, name, described)}"
+            )
         with name_lookup(name):
             parts = _read_even_sample(name, config, described, source)
             check_not_empty(parts, files)
-            row_count = sum(len(part.keys) for part in parts)
             arguments = (parts, column_names, described.file_format, described.time_kind)
             table = create_table(name, config.lookups[name], *arguments)
-        return described, _SubstituteTable(table, row_count)
+        if self._may_scan and described.size * described.layout.read_fraction <= MAX_SCANNED_SIZE:
+            return described, ScannedTable(table, lambda keys: load_rows(selected_keys=keys))
+        return described, SubstituteTable(table)
+
+
+def _describe_limit(config: DataConfig, name: str, table: LookupInput) -> str:
+    limit, size_mb = config.lookups[name].max_inspection_mb, math.ceil(table.decoded_size / 2**20)
+    return f"raise its max_inspection_mb from {limit} to {size_mb}"
 
 
 def _create_join_error(name: str, table: LookupInput) -> InvalidInputError:

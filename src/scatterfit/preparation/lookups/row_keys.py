@@ -1,25 +1,18 @@
 """Reads only the lookups' keys and times from the rows, before any table is known."""
 
 from collections.abc import Mapping, Sequence
-from typing import TYPE_CHECKING, Any
+from typing import Any
 
 from msgspec.structs import replace
 
 from scatterfit.config.data import DataConfig
-from scatterfit.config.features import FeatureSpec
 from scatterfit.config.lookups import list_read_lookups
-from scatterfit.core.input_files import FileSource, InputFile
 from scatterfit.core.lookups import NO_ROW
-from scatterfit.data.expressions.typed_calls import call_with_types
-from scatterfit.data.features.columns import get_columns, get_features, keep_fields
+from scatterfit.data.features.columns import get_features, keep_fields
 from scatterfit.data.formats.interface import RowRequest
-from scatterfit.data.reader import RangeReader, list_whole_ranges
 from scatterfit.preparation.join.spec import UNREAD_EVENTS, UNREAD_LABEL
 from scatterfit.preparation.lookups.sources import add_tables
 from scatterfit.preparation.lookups.spec import LookupInput
-
-if TYPE_CHECKING:
-    from scatterfit.data.lookups.keys import Keys
 
 
 class EmptyTable:
@@ -73,34 +66,3 @@ def isolate_keys(config: DataConfig, tables: Mapping[str, LookupInput]) -> DataC
         holdout_fraction=None,
         features=replace(get_features(config), holdout_key=None),
     )
-
-
-def read_all_keys(
-    config: DataConfig,
-    name: str,
-    files: Sequence[InputFile],
-    source: FileSource,
-    table: LookupInput,
-) -> "Keys":
-    """Return the keys of one lookup in all rows of the small `files`, whatever their times."""
-    import numpy as np
-
-    has_tables = bool(list_read_lookups(config, (), has_filter=True))
-    config = replace(
-        isolate_keys(replace(config, filter=None) if has_tables else config, {name: table}),
-        lookups={name: replace(config.lookups[name], time=None, delay_seconds=0)},
-        time=None,
-        is_holdout=True,
-        features=FeatureSpec(fields=()),
-    )
-    files = [replace(file, excluded_intervals=(), trained_intervals=()) for file in files]
-
-    def read_keys(typed: DataConfig) -> "Keys":
-        request = request_keys(RowRequest(typed, get_columns(typed)), {name: table})
-        ranges = [part for part in list_whole_ranges(files) if part.size]
-        readers = RangeReader(files, request, source).iterate_ranges(ranges, {})
-        arrays = (batch.lookup_keys for batches in readers for batch in batches)
-        keys = [array[:, 0] for array in arrays if array is not None]
-        return np.concatenate([np.empty((0, 3), np.int64), *keys])
-
-    return call_with_types(read_keys, config)

@@ -42,6 +42,7 @@ from scatterfit.service.submission.selection import Selection, unite_ranges
 from scatterfit.storage.client import StoreClient
 
 if TYPE_CHECKING:
+    from scatterfit.preparation.lookups.creation import InspectedTables
     from scatterfit.service.submission.joining import Labelling
 
 HOLDOUT_EFFORT = 0.25
@@ -133,7 +134,7 @@ async def inspect_inputs(
     selection = selection or await select_inputs(job, client)
     with ThreadBridge() as bridge:
         source = ClientStorage(client, bridge)
-        inspect = partial(_inspect_selection, job, selection, source, base)
+        inspect = partial(_inspect_with_tables, job, selection, source, base)
         row_files = (*selection[:2], selection.listed_rows, selection.all_rows)
         files = chain(*row_files, *selection.events.values(), *selection.tables.values())
         arguments = (job.data, job.model, job.training, get_row_options(job.model), selection, base)
@@ -143,10 +144,25 @@ async def inspect_inputs(
             source.clear_cache()
 
 
+def _inspect_with_tables(
+    job: Job, selection: Selection, storage: TailSource, base: DataConfig | None
+) -> Inputs:
+    if (tables := open_tables(job.data, selection, storage)) is None:
+        return _inspect_selection(job, selection, storage, None, base)
+    inherited_names = [field.name for field in get_features(base).fields] if base else []
+
+    def inspect_rows() -> Inputs:
+        tables.check_substitutes(inherited_names)
+        return _inspect_selection(job, selection, storage, tables, base)
+
+    return tables.call_with_scans(inspect_rows)
+
+
 def _inspect_selection(
     job: Job,
     selection: Selection,
     storage: TailSource,
+    tables: "InspectedTables | None",
     base: DataConfig | None,
     join_types: FeatureSpec | None = None,
 ) -> Inputs:
@@ -170,11 +186,6 @@ def _inspect_selection(
     config = replace(job.data, table_schemas=selection.table_schemas, path_templates={})
     holdout_files = selection.holdout
     may_tune = job.training.tune and job.model.type in TUNED_TYPES and not base
-    tables = open_tables(config, selection, storage)
-    if tables and join_types is None:
-        tables.check_substitutes(
-            [field.name for field in get_features(base).fields] if base else ()
-        )
     source: TailSource = tables or storage
     labelling = Labelling(source)
     if config.row_id:
@@ -195,7 +206,7 @@ def _inspect_selection(
         if typed := adopt_join_types(features, get_features(labelling.join.rows.config)):
             train = replace(train, config=replace(train.config, features=typed))
         elif join_types is None:
-            return _inspect_selection(job, selection, storage, base, features)
+            return _inspect_selection(job, selection, storage, tables, base, features)
         else:
             raise InvalidInputError(
                 "two samples give the columns of data.filter, data.time or data.row_id different "

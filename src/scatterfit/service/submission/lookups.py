@@ -35,11 +35,7 @@ def open_tables(
     from scatterfit.preparation.lookups.creation import InspectedTables
 
     config = replace(config, table_schemas=selection.table_schemas, path_templates={})
-    row_files = {file.name: file for file in (*selection.train, *selection.holdout)}
-    row_files |= {file.name: file for file in selection.listed_rows}
-    return InspectedTables(
-        source, config, selection.tables, list(row_files.values()), selection.incumbent_columns
-    )
+    return InspectedTables(source, config, selection.tables, selection.incumbent_columns)
 
 
 async def read_incumbent_columns(job: Job, connection: Connection | None) -> dict[str, list[str]]:

@@ -100,13 +100,15 @@ class JsonDecoder:
         map_paths: Mapping[str, Collection[str]] | None = None,
         scalar_names: Collection[str] = (),
         list_selected_rows: Callable[[dict[str, pa.Array]], Integers] | None = None,
+        table_names: Collection[str] = (),
     ) -> None:
         """The fields of `parser` are hashed, whose column `2 * i` is `hashed_keys[i]`.
 
         In `number_names`, an object or an array stays text, which makes only its row invalid.
         `parent_paths` has the result of `list_parent_paths` for each of `list_tracked_names`, and
         `map_paths` that of `list_map_paths`. Only in the rows of `list_selected_rows` does an
-        object refuse its column, and an array make lists of one of `scalar_names`.
+        object refuse its column, and an array make lists of one of `scalar_names`. `table_names` are the
+        columns of a lookup table, which also use `pa.string()`, because expressions read them.
         """
         self._number_names = number_names
         self._compacts_objects = compacts_objects
@@ -132,6 +134,7 @@ class JsonDecoder:
         self._parent_paths = parent_paths or {}
         self._list_flat_members = list_flat_members
         self._input_names = set(input_types)
+        self._typed_names = {*input_types, *(name for name in names if name in table_names)}
         self._list_names = {name for name, kind in input_types.items() if kind.endswith("[]")}
         self._untyped_names = {name for name, kind in input_types.items() if kind in _NO_TYPES}
         self._absent_names = absent_names
@@ -242,7 +245,7 @@ class JsonDecoder:
         for name in self._list_names:
             columns[name] = _convert_to_lists(columns[name])
         list_names = {name for name in columns if pa.types.is_large_list(columns[name].type)}
-        for name in (self._input_names | list_names) - self._unquoted_names:
+        for name in (self._typed_names | list_names) - self._unquoted_names:
             columns[name] = columns[name].cast(_get_quoted_type(columns[name].type))
         for name in self._absent_names:
             if columns[name].null_count == len(columns[name]):

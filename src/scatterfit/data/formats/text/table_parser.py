@@ -268,6 +268,7 @@ def _create_stages(
         map_paths={key: list_map_paths(config, key) for key in column_names if "." in key},
         scalar_names=scalar_names if is_filtered else (),
         list_selected_rows=list_selected_rows if has_label else None,
+        table_names=() if features.fields or config.train else features.kept_names,
     )
     return _Stages(partial(_decode_json, decoder), column_names, get_converter)
 
