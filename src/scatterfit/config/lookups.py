@@ -79,6 +79,20 @@ def check_lookups(config: DataConfig) -> None:
                 f"{name!r} is the name of data.lookups.{name}, whose columns are {name}.COLUMN. "
                 "If the rows have a column of that name, rename the lookup"
             )
+    if config.holdout_fraction and config.weight_kind == "count" and config.row_id is None:
+        _check_group_keys(config)
+
+
+def _check_group_keys(config: DataConfig) -> None:
+    """The split hashes only logged features, and all rows with one hash are on one side."""
+    feature_names = config.list_feature_columns()
+    for name in list_read_lookups(config, feature_names):
+        if missing_names := [key for key in config.lookups[name].keys if key not in feature_names]:
+            raise ValueError(
+                f"data.lookups.{name}.keys: data.holdout_fraction divides grouped counts by their "
+                f"logged features, so add {missing_names[0]!r} to data.categorical, or set "
+                "data.holdout instead"
+            )
 
 
 def _describe_dependent_key(name: str, column_name: str, other_name: str) -> str:

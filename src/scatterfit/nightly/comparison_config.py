@@ -8,11 +8,11 @@ from scatterfit.config.data import DataConfig
 from scatterfit.config.features import InputType
 from scatterfit.config.sql.program import Step, list_steps
 from scatterfit.data.features.columns import get_features
-from scatterfit.data.schema import list_job_steps
+from scatterfit.data.schema import list_job_steps, list_lookup_columns
 from scatterfit.errors import InvalidInputError
 
 FEATURE_KEYS = (
-    *("numeric_field_count", "categorical_field_count", "numeric", "categorical"),
+    *("numeric_field_count", "categorical_field_count", "numeric", "categorical", "vectors"),
     *("derived", "crosses", "features"),
 )
 """The keys of `[data]` that decide the hashes of a row."""
@@ -66,6 +66,32 @@ def combine_configs(candidate: DataConfig, incumbent: DataConfig) -> DataConfig:
             f"the two jobs define differently: see {min(step.key for step in changed_steps)}"
         )
     return config
+
+
+def check_lookup_definitions(candidate: DataConfig, incumbent: DataConfig) -> None:
+    """Raise `InvalidInputError` if the candidate's lookups would change the incumbent's features.
+
+    Both models get the candidate's tables, whose files, time and delay say what serving has.
+    """
+
+    def describe_lookup(config: DataConfig, name: str, column_names: list[str]) -> object:
+        keys = config.lookups[name].keys
+        steps = list_steps(
+            config.create_lookup_config(name), [*keys.values(), *column_names], False
+        )
+        return keys, {
+            step.name: config.lookups[name].derived[step.name] for step in steps if step.name
+        }
+
+    for name, names in list_lookup_columns(incumbent, has_label=False).items():
+        if name in candidate.lookups and (
+            describe_lookup(candidate, name, names) != describe_lookup(incumbent, name, names)
+        ):
+            raise InvalidInputError(
+                f"the incumbent's features read data.lookups.{name}, whose keys or derived columns "
+                "the two jobs define differently; give the changed lookup or column a new name, "
+                "and keep the old one for one more night"
+            )
 
 
 def _list_row_steps(config: DataConfig) -> list[Step]:

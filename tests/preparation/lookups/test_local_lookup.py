@@ -162,6 +162,15 @@ def test_rows_whose_numbers_have_a_finer_unit_are_refused(version_time, row_time
     ("data", "message"),
     [
         ({"time": None}, "time needs data.time"),
+        (
+            {
+                "categorical": ["user.a"],
+                "holdout_fraction": 0.2,
+                "weight": "w",
+                "weight_kind": "count",
+            },
+            "add 'key' to data.categorical",
+        ),
         ({"time": "user.updated_at"}, "must not depend on data.lookups.user"),
         ({"categorical": ["user"]}, "whose columns are user.COLUMN"),
         ({"derived": {"key": "user.serial + 1"}}, "collides with the rows' column 'key'"),

@@ -234,3 +234,30 @@ def test_the_gate_rejects_a_table_that_has_lost_its_rows(method):
     assert "'data.lookups.user' is missing in" in failures
     assert "'user.segment' is missing in" in failures
     assert "item" not in failures
+
+
+def test_the_gate_scores_the_incumbent_with_a_vector_that_the_candidate_lacks():
+    write_shop(24_000)
+    platform = ToyPlatform()
+    features = {"categorical": ["user.segment"], "numeric": ["position"], "derived": {}}
+    train_night(platform, 4, None, vectors=["item.embedding"], **features)
+    promotion = train_night(platform, 5, None, **features).promotion
+    assert "incumbent" in " ".join(promotion.failures)
+
+
+def test_the_gate_does_not_score_the_incumbent_with_a_redefined_column():
+    write_shop(24_000)
+    platform = ToyPlatform()
+    for day, expression in [(4, "id % 17"), (5, "id % 2")]:
+        lookups = LOOKUPS | {"item": LOOKUPS["item"] | {"derived": {"maker": expression}}}
+        result = train_night(platform, day, None, lookups=lookups, categorical=["item.maker"])
+    assert "read data.lookups.item, whose keys or derived" in " ".join(result.promotion.failures)
+
+
+def test_a_chain_whose_filter_reads_a_table_needs_it_whole():
+    write_shop(24_000)
+    platform = ToyPlatform()
+    lookups = LOOKUPS | {"item": LOOKUPS["item"] | {"max_inspection_mb": 0}}
+    train_night(platform, 4, None, lookups=lookups, filter="item.category > 0")
+    with pytest.raises(InvalidInputError, match=r"a chain compares .* max_inspection_mb from 0"):
+        train_night(platform, 5, None, lookups=lookups, filter="item.category > 1")

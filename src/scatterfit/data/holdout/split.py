@@ -65,7 +65,7 @@ def choose_holdout_key(
         fingerprints = compute_key_fingerprints(sample, features, key)
     else:
         key = _create_key(features)
-        field, *other_fields = features.fields
+        field, *other_fields = [f for f in features.fields if not f.is_looked_up] or features.fields
         if has_counts and (other_fields or field.kind == "numeric" or field.is_list):
             return key
         fingerprints = compute_key_fingerprints(sample, features, key)

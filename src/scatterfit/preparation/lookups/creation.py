@@ -168,8 +168,19 @@ class InspectedTables(LookupSource):
                 f"those of the rows, {self._describe_limit(name)}"
             )
 
+    def check_selecting_tables(self) -> None:
+        """Raise `InvalidInputError` if a chain cannot tell which rows the job selects."""
+        for name in list_read_lookups(self._config, [self._config.weight], has_filter=True):
+            if isinstance(self._get_table(name)[1], SubstituteTable):
+                raise InvalidInputError(
+                    f"data.lookups.{name}: a chain compares the rows that data.filter and "
+                    f"data.weight select, so it needs all rows; {self._describe_limit(name)}"
+                )
+
     def _describe_limit(self, name: str) -> str:
-        return _describe_limit(self._config, name, self._get_table(name)[0])
+        size_mb = math.ceil(self._get_table(name)[0].decoded_size / 2**20)
+        limit = self._config.lookups[name].max_inspection_mb
+        return f"raise its max_inspection_mb from {limit} to {size_mb}"
 
     def describe_tables(self) -> dict[str, LookupInput]:
         """Return the tables that the job reads. The smallest ones are broadcast.
@@ -224,11 +235,6 @@ class InspectedTables(LookupSource):
                     described = _scale_table(described, table.size / described.decoded_size)
                 return replace(described, time_kind=table.time_kind), table
             described = _scale_table(described, max_size / max(1, described.decoded_size))
-        if not self._may_scan and name in list_read_lookups(config, [config.weight], True):
-            raise InvalidInputError(
-                f"data.lookups.{name}: a chain compares the rows that data.filter and data.weight "
-                f"select, so it needs this whole table; {_describe_limit(config, name, described)}"
-            )
         with name_lookup(name):
             parts = _read_even_sample(name, config, described, source)
             check_not_empty(parts, files)
@@ -237,11 +243,6 @@ class InspectedTables(LookupSource):
         if self._may_scan and described.size * described.layout.read_fraction <= MAX_SCANNED_SIZE:
             return described, ScannedTable(table, lambda keys: load_rows(selected_keys=keys))
         return described, SubstituteTable(table)
-
-
-def _describe_limit(config: DataConfig, name: str, table: LookupInput) -> str:
-    limit, size_mb = config.lookups[name].max_inspection_mb, math.ceil(table.decoded_size / 2**20)
-    return f"raise its max_inspection_mb from {limit} to {size_mb}"
 
 
 def _create_join_error(name: str, table: LookupInput) -> InvalidInputError:

@@ -18,7 +18,11 @@ from scatterfit.errors import IncomparableModelsError, ObjectMissingError
 from scatterfit.models.families.pytorch.user_code import check_comparable_sources
 from scatterfit.models.interface.family import get_row_options
 from scatterfit.nightly.chain_storage import read_chain
-from scatterfit.nightly.comparison_config import combine_configs, get_feature_keys
+from scatterfit.nightly.comparison_config import (
+    check_lookup_definitions,
+    combine_configs,
+    get_feature_keys,
+)
 from scatterfit.nightly.comparison_rows import sample_same_rows
 from scatterfit.nightly.gate import Comparison, estimate_ratio_error, exceeds_loss_ratio
 from scatterfit.nightly.incumbent_rows import IncumbentRows
@@ -40,6 +44,7 @@ async def compare_runs(candidate: Run, incumbent: Run) -> Comparison:
         raise ObjectMissingError(f"run {candidate.spec.run_id} has no stored rows of its holdout")
     feature_sets = [(holdout.config, holdout.options)]
     other_job = incumbent.spec.job
+    check_lookup_definitions(job.data, other_job.data)
     if not _has_same_features(job, other_job):
         config = combine_configs(holdout.config, other_job.data)
         feature_sets.append((config, get_row_options(other_job.model)))

@@ -94,8 +94,11 @@ async def _freeze_warm_start(
     replaced_runs = []
     with ThreadBridge() as bridge:
         storage = ClientStorage(connection.client, bridge)
-        source = await asyncio.to_thread(open_tables, job.data, selection, storage) or storage
+        tables = await asyncio.to_thread(open_tables, job.data, selection, storage)
+        source = tables or storage
         bases = await list_bases(connection.client, connection.buckets, job)
+        if tables and bases:
+            await asyncio.to_thread(tables.check_selecting_tables)
         for base in bases:
             is_same_date = job.warm_start_run is None and has_same_date(base.spec.job, job)
             try:

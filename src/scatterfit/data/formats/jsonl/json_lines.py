@@ -107,8 +107,8 @@ class JsonDecoder:
         In `number_names`, an object or an array stays text, which makes only its row invalid.
         `parent_paths` has the result of `list_parent_paths` for each of `list_tracked_names`, and
         `map_paths` that of `list_map_paths`. Only in the rows of `list_selected_rows` does an
-        object refuse its column, and an array make lists of one of `scalar_names`. `table_names` are the
-        columns of a lookup table, which also use `pa.string()`, because expressions read them.
+        object refuse its column, and an array make lists of one of `scalar_names`.
+        `table_names` are a lookup table's columns, which use `pa.string()` as inputs do.
         """
         self._number_names = number_names
         self._compacts_objects = compacts_objects
