@@ -294,3 +294,9 @@ def test_quoted_numbers_of_a_json_table_are_strings(method):
     if method == "exchange":
         local = LocalExchange(job, 3)
         assert sum(rows.row_count for rows in local.read_rows(local.inputs.train.request)) == 150
+
+
+@pytest.mark.xfail(raises=InvalidInputError, reason="the client cannot scan a table of any size")
+@pytest.mark.usefixtures("skip_inspection_of_tables")
+def test_a_numeric_expression_works_on_a_table_that_is_too_large_to_scan():
+    inspect_substitutes(derived={"mixed": "key / user.serial"}, numeric=["mixed"])
