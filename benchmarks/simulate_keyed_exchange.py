@@ -101,7 +101,7 @@ def simulate_exchange(options):
         exchange_fleet=(options.worker_count, options.memory_mb),
         exchange_shard_count=options.shard_count,
         round_count=1,
-        bucket_count=8,
+        bucket_count=options.bucket_count,
         input_bucket_count=INPUT_BUCKET_COUNT,
         bucket_bytes_per_second=FAST_BUCKET_BYTES_PER_SECOND if has_slow_bucket else 0,
         has_recorded_speeds=options.host_speeds == "recorded",
@@ -127,6 +127,7 @@ def main():
     parser.add_argument("--worker-count", type=int, default=100)
     parser.add_argument("--shard-count", type=int, default=200)
     parser.add_argument("--memory-mb", type=int, default=1024)
+    parser.add_argument("--bucket-count", type=int, default=8, help="for the run's objects")
     parser.add_argument("--phases", action=argparse.BooleanOptionalAction, default=True)
     parser.add_argument("--host-speeds", default="even", choices=["even", "recorded"])
     parser.add_argument("--slow-input-mb-s", type=float, help="of one of 16 input buckets")

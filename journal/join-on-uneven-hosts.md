@@ -30,7 +30,7 @@ From the reports of those runs (measured). A second of a worker counts for the f
 | `keys`: half; all | 41; 87 | 38; 65 | Slow hosts, and uploads of up to 43 s to overloaded store machines |
 | `replies` | 123 | 109 | The ten store machines sent about 4 GB/s in all. That is the test cluster's limit, and not the product's |
 | Relays, answers and the commit | 133 | 121 | Downloads of logs that nobody used |
-| The first contribution starts | 138 | 126 | The launch took 2 s, and the pull 3 s, in which some workers needed 2.5 s to list their first keys |
+| The first contribution starts | 138 | 126 | The launch took 2 s, and the pull 3 s, of which the shard of the pilot round needed 2.5 s to read its rows |
 
 The reports showed one thing that no simulation had. The second and third phases downloaded 16 and 19 GB more than existed, because each worker
 [prefetched the logs of its stored sources](bugs/join-downloads-logs-of-stored-sources.md). The simulation had the same bug, but too small a read-ahead to matter.
