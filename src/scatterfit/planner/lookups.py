@@ -1,6 +1,6 @@
 """The stage that exchanges large lookup tables: its shards, blocks, time, requests and memory.
 
-The constants were measured on the calibration machine. See journal/lookup-tables.md.
+The constants are fitted to single tasks of the wide job. See journal/lookup-tables.md.
 """
 
 import dataclasses
@@ -11,7 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from scatterfit.config.job import ResolvedJob, ResolvedWorkers
-from scatterfit.core.grid import create_grid
+from scatterfit.core.grid import Grid, create_grid
 from scatterfit.core.negative_sampling import estimate_trained_fraction
 from scatterfit.planner.environment import Environment
 from scatterfit.planner.inputs import (
@@ -35,7 +35,7 @@ from scatterfit.planner.rows import count_heartbeats
 from scatterfit.planner.sizes import PARQUET_RUNTIME_BYTES
 from scatterfit.planner.steps import REQUEST_SECONDS, FleetModel, Step
 from scatterfit.preparation.keyed_exchange import MAX_TASK_INPUT_SIZE
-from scatterfit.preparation.lookups.spec import LookupInput
+from scatterfit.preparation.lookups.spec import THREAD_COUNT, LookupInput
 from scatterfit.protocol.control import Fleet
 from scatterfit.protocol.phases import MAX_LAST_PHASE_WORKER_COUNT
 from scatterfit.protocol.stages import LOOKUP_EXCHANGE, StageKind, StageSpec
@@ -68,9 +68,11 @@ REPLY_COPY_COUNT = 1.6
 
 KEY_SECONDS_PER_ROW = 30e-9
 """For each table and each row of the logs."""
-REQUEST_SECONDS_PER_ROW = 200e-9
+REQUEST_SECONDS_PER_ROW = 350e-9
 """For each table and each selected row."""
-ENCODING_SECONDS_PER_BYTE = 2.5e-9
+REPLY_SECONDS_PER_ROW = 600e-9
+"""For an owner to search and gather a requested key, which mostly waits for cache misses."""
+ENCODING_SECONDS_PER_BYTE = 3e-9
 DECODING_SECONDS_PER_BYTE = 1.5e-9
 """Per decoded byte, with the gather or the concatenation around it."""
 MESSAGE_SECONDS_PER_COLUMN = 50e-6
@@ -220,7 +222,7 @@ def predict_lookups(
 ) -> JoinPrediction:
     """Like `predict_join`."""
     count = stage.shard_count or 1
-    grid = create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT)
+    key_grid, grid = create_grid(count, MAX_DIRECT_KEY_SHARD_COUNT), create_grid(count, count)
     limits = replace(limits, worker_count=min(count, limits.worker_count))
     sizes = _estimate_sizes(work, count)
     table_size = sum(table.decoded_size for table in work.tables.values()) / count
@@ -233,6 +235,7 @@ def predict_lookups(
 
     source_seconds = estimate_coding(table_size, table_size)
     owner_seconds = estimate_coding(table_size, sizes.replies.decoded_size) + message_seconds
+    owner_seconds += REPLY_SECONDS_PER_ROW * sizes.replies.row_count
     answer_seconds = estimate_coding(sizes.replies.decoded_size, sizes.answer.decoded_size)
 
     def list_source_steps(fleet: FleetModel) -> list[Step]:
@@ -240,18 +243,20 @@ def predict_lookups(
         task_seconds = scan.seconds / fleet.worker_shard_count
         return [scan, fleet.estimate_write(STEP_NAME, count, sizes.record_size, task_seconds)]
 
-    def list_steps(fleet: FleetModel, size: float, seconds: float, output: float) -> list[Step]:
+    def list_steps(
+        fleet: FleetModel, grid: Grid, size: float, seconds: float, output: float
+    ) -> list[Step]:
         return [
             *list_read_steps(fleet, grid, size, True),
-            fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * seconds),
+            fleet.estimate_computation(STEP_NAME, fleet.worker_shard_count * seconds, THREAD_COUNT),
             fleet.estimate_write(STEP_NAME, count, output),
         ]
 
     reply_size, answer_size = sizes.replies.encoded_size, sizes.answer.encoded_size
     phases = [
         list_source_steps,
-        lambda fleet: list_steps(fleet, sizes.record_size, owner_seconds, reply_size),
-        lambda fleet: list_steps(fleet, reply_size, answer_seconds, answer_size),
+        lambda fleet: list_steps(fleet, key_grid, sizes.record_size, owner_seconds, reply_size),
+        lambda fleet: list_steps(fleet, grid, reply_size, answer_seconds, answer_size),
     ]
     steps, unbilled_seconds = predict_phases(phases, stage, limits, environment)
     fleet = FleetModel(environment, limits, grid)

@@ -2,6 +2,7 @@
 
 import asyncio
 import random
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow as pa
@@ -22,6 +23,7 @@ from scatterfit.preparation.lookups import creation, exchange
 from scatterfit.preparation.lookups.blocks import BlockPlan
 from scatterfit.preparation.lookups.exchange import LookupExchange
 from scatterfit.preparation.lookups.exchanged_source import ExchangedSource
+from scatterfit.preparation.lookups.messages import Subset, pack_vectors
 from scatterfit.preparation.lookups.row_selection import (
     RowSelector,
     create_selections,
@@ -162,7 +164,6 @@ def test_too_many_copies_of_one_key_are_refused(is_ordered, monkeypatch):
 
 @pytest.fixture
 def skip_inspection_of_tables(monkeypatch):
-    monkeypatch.setattr(creation, "MAX_BROADCAST_SIZE", 0)
     monkeypatch.setattr(creation, "MAX_SCANNED_SIZE", 0)
     monkeypatch.setattr(creation, "SAMPLE_ROW_COUNT", 50)
 
@@ -178,9 +179,41 @@ def skip_inspection_of_tables(monkeypatch):
 def test_the_stage_refuses_what_inspection_cannot_see(ids, message):
     write_user_logs(range(1000), range(1000))
     write_files(pa.table({"id": ids, "serial": range(1000)}), "table", "parquet")
-    asyncio.run(inspect_inputs(load_job(create_user_job()), None))
+    job = create_user_job(max_inspection_mb=0)
+    asyncio.run(inspect_inputs(load_job(job), None))
     with pytest.raises(InvalidInputError, match=f"data.lookups.user: {message}"):
-        LocalExchange(create_user_job(), 3)
+        LocalExchange(job, 3)
+
+
+def inspect_substitutes(**data):
+    write_user_logs(range(5000), range(5000))
+    table = pa.table({"id": range(5000), "serial": np.arange(5000) / 5000 + 7})
+    write_files(table, "table", "parquet", 1, 500)
+    job = create_user_job(max_inspection_mb=0)
+    job["data"] |= data
+    return asyncio.run(inspect_inputs(load_job(job), None))
+
+
+@pytest.mark.usefixtures("skip_inspection_of_tables")
+def test_substitutes_span_a_sorted_table(caplog):
+    inputs = inspect_substitutes(categorical=["key"], numeric=["user.serial"])
+    (boundaries,) = (f.boundaries for f in inputs.train.config.features.fields if f.boundaries)
+    assert boundaries[0] < 7.2
+    assert boundaries[-1] > 7.8
+    assert "raise its max_inspection_mb from 0 to 1" in caplog.text
+
+
+@pytest.mark.usefixtures("skip_inspection_of_tables")
+@pytest.mark.parametrize(
+    "data", [{"numeric": ["mixed"]}, {"weight": "mixed"}, {"filter": "mixed > 0"}]
+)
+def test_statistics_of_an_expression_on_substitutes_are_refused(data):
+    derived = {"mixed": "key / user.serial"}
+    inspect_substitutes(derived=derived, categorical=["mixed"])
+    with pytest.raises(
+        InvalidInputError, match=r"data\.lookups\.user with others.*max_inspection_mb"
+    ):
+        inspect_substitutes(derived=derived, **data)
 
 
 def test_files_of_a_table_may_differ_in_their_types():
@@ -195,3 +228,22 @@ def test_files_of_a_table_may_differ_in_their_types():
         )
         assert len(set(hashes[[0, 1, 4, 5]])) == 4
         assert hashes[2] == hashes[3] == hashes[5]
+
+
+@pytest.mark.parametrize("kind", [pa.float16(), pa.float32(), pa.float64()])
+def test_vectors_survive_packing_by_only_some_owners(kind):
+    values = [[[9.0], [1.5, -2.0], None, [], [0.25]], [[9.0], None, []], [[9.0], [None, 3.0]]]
+    arrays = [pa.array(v, pa.large_list(pa.float64())).cast(pa.large_list(kind)) for v in values]
+    packed = [pack_vectors(array.slice(1)) for array in arrays]
+    assert [pa.types.is_struct(array.type) for array in packed] == [True, False, False]
+    table = SimpleNamespace(column_names=["vector"], file_format="parquet", time_kind=None)
+    for indices in ([0], [0, 0], [0, 1, 2]):
+        subsets = (
+            Subset(np.ones((len(a), 3), np.int64), np.full(len(a), 2), [a])
+            for a in map(packed.__getitem__, indices)
+        )
+        block = Subset.decode_parts([subset.encode_rows() for subset in subsets]).select_block(0)
+        rows = Subset.decode_parts([block.encode_rows()]).create_table("item", table)
+        expected = [value for index in indices for value in values[index][1:]]
+        actual = rows.take_columns(np.arange(len(expected)))["vector"]
+        assert (actual.type, actual.to_pylist()) == (arrays[0].type, expected)
