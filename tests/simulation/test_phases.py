@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from random import Random
 
 import pytest
 
@@ -154,6 +155,22 @@ def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index, shard_count)
 def test_no_successor_starts_if_all_hosts_are_slow_or_the_downloads_are(faults):
     world = simulate_and_check(SCENARIO, *faults, workload=LONG_SOURCES)
     assert count_source_attempts(world) == WIDE_FLEET[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_only_the_slowest_sources_get_successors_if_all_speeds_differ(seed):
+    """In a run on overloaded machines, 130 of 300 were far slower than the median."""
+    factors = [0.85**rank for rank in range(16)]
+    Random(seed).shuffle(factors)
+    faults = [
+        Fault("slow_cpu", f"0/{index}/claim-0.json", speed_factor=factor)
+        for index, factor in enumerate(factors)
+    ]
+    world = simulate_and_check(SCENARIO, *faults, workload=LONG_SOURCES)
+    reports = (worker.report for worker in list_workers(world, 0) if worker.report)
+    slow_factors = [factors[report.worker_index] for report in reports if report.decisions]
+    assert 1 <= len(slow_factors) <= 3
+    assert max(slow_factors) <= sorted(factors)[3]
 
 
 @pytest.mark.parametrize("key", ["0/12/claim-1.json", "keys-0012", "speeds/sources-0/*"])

@@ -63,7 +63,8 @@ class KeyedExchangeRound(Round):
         self._stealing: dict[Step, asyncio.Task[None]] = {}
         self._has_large_replies = bool(self._stage.spec.block_counts)
         self._launch_phase = worker.supervisor.control.phase
-        self._speed_check = SpeedCheck(worker, self._scope, self._operations.work.rows)
+        rows = self._operations.work.rows
+        self._speed_check = SpeedCheck(worker, self._scope, rows, self.estimate_task_size())
 
     @abstractmethod
     def create_exchange(self) -> KeyedExchange: ...
