@@ -87,7 +87,7 @@ has the variants, on dd61bd5c.
 | Sleep until shortly before the last input usually appears | 3.98 | 98 | 0.302 |
 | The first and the last two | 3.96 | 96 | 0.299 |
 
-**Wrong guess:** that a slow host is predictable enough to sleep through. Its lateness varies by about as much as it is. Of the 100 GETs, 56 read sections, 11 logs, and about 24 are polls.
+**Wrong guess:** that the last input is predictable enough to sleep until then. Of the 100 GETs, 56 read sections, 11 logs, and about 24 are polls.
 That is 1.11 GETs per section on even hosts, and 1.6 on recorded ones, against an aim of 1.3. Only even hosts remove the polls.
 
 ## What stands in the way
@@ -97,7 +97,7 @@ One `perf` profile of three real workers, in ms per round. The rooflines are tho
 | Part | Measured | Roofline | What remains |
 | --- | --- | --- | --- |
 | The training kernel | 530 | 250 | See [its parts](deepfm-kernel.md#the-parts) |
-| The reader, 2.5M raw rows | About 490, and 340 alone | 90 | About 250 passes of NumPy over all rows in eight layers. No line has over 4% |
+| The reader, 2.5M raw rows | About 490, and 340 alone | 90 | Many passes of NumPy over all rows, in eight layers. No line has over 5% |
 | Listing keys and looking them up | 85 | 25 | 17M hashes twice. Eight of 20 fields miss the L2 cache |
 | Restoring and encoding | About 110 | 5 | Quantizing and entropy coding 37, fractions 13, restoring 8, and Python |
 | Merging and gathering | 210, and 110 alone | 29 | The rule 30, narrow rows 19, reading rows 18, entropy decoding 18, and Python |
@@ -113,4 +113,4 @@ In a worker, the Python and NumPy around the kernels take about 1.6 times as lon
 | Adding decoded entries in vectors, also in partial tiles and with rounding | No difference: it waits for memory |
 | Whole row groups as batches | The reader takes 8% less time alone. But the hashes of a batch then exceed the size that the heap retains |
 | Receiving sections in chunks of 1 MB instead of 64 kB | 8 ms less, but a slow link would report no progress |
-| A second vCPU | Not run. With 3,008 MB a second costs 70% more, and even the last worker's round would fall by at most 40% (computed) |
+| A second vCPU | Not run. With 3,008 MB a second costs 70% more, and it could take over only the decoding and the HTTP, about 40% of the CPU time |
