@@ -102,3 +102,20 @@ def test_an_invocation_of_a_later_launch_postpones_uploads_once_it_has_run_for_a
     assert check_history(world.history) == []
     keys = {upload.key for upload in list_writes(world, "set-aside/")}
     assert len([key for key in keys if key.endswith("-0001")]) < scenario.round_count / 2
+
+
+def test_a_worker_that_hands_over_leaves_no_samples_to_recompute():
+    tables = SAMPLED_TABLES | {"training": SAMPLED_TABLES["training"] | {"round_count": 40}}
+    constants = SAMPLED.constants | {
+        "scatterfit.worker.rounds.set_aside.UPLOAD_INTERVAL_SECONDS": 1000,
+        "scatterfit.worker.rounds.set_aside.MIN_REMAINING_SECONDS": 0,
+    }
+    changes = {"round_count": 40, "lifetime_seconds": 12, "constants": constants}
+    world = simulate(replace(SAMPLED, real_job=RandomJob(tables, LOGS), **changes))
+    assert check_history(world.history) == []
+    uploads = [
+        upload for upload in list_writes(world, "set-aside/") if upload.key.endswith("-0001")
+    ]
+    assert len({upload.agent for upload in uploads}) > 1
+    keys = [upload.key for upload in uploads]
+    assert keys == sorted(keys)  # The evaluation would store the rows of earlier rounds.

@@ -71,6 +71,8 @@ def _is_upload_due(worker: WorkerContext, shard_index: int) -> bool:
     """A young invocation may follow a fault, and one that will soon hand over postpones nothing."""
     if worker.runtime.get_remaining_seconds() < MIN_REMAINING_SECONDS:
         return True
+    if not worker.claim_manager.is_staying():  # Its successor would have to read the rows again.
+        return True
     interval_seconds = UPLOAD_INTERVAL_SECONDS
     if not worker.invocation.is_first_launch:  # The launch of a later fleet is no first one either.
         age_seconds = worker.timeline.get_elapsed_seconds()
