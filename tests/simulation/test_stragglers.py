@@ -83,6 +83,14 @@ def test_the_switch_to_a_spare_delays_no_round(slow_host, has_working_sets):
     assert statistics.median(seconds[-8:]) < 0.7 * statistics.median(seconds[2:5])
 
 
+def test_a_spare_lists_the_requests_of_its_predecessor_instead_of_reading_them(slow_host):
+    world = simulate_and_check(TRAINING, has_working_sets=True, checkpoint_interval=24)
+    workers = (w for w in world.functions.started if w.invocation and not has_lost(w))
+    (spare,) = (worker for worker in workers if worker.invocation.is_spare)
+    span = next(span for span in spare.report.spans if span.activity == "read for contribution")
+    assert span.get_count < TRAINING.shard_count
+
+
 @pytest.mark.parametrize("victim", ["straggler", "spare"])
 @pytest.mark.parametrize("delay_seconds", [2, 6, 10, 14])
 def test_either_may_die_while_a_spare_gets_ready(slow_host, monkeypatch, victim, delay_seconds):

@@ -84,11 +84,15 @@ class TrainingRound(Round):
         timeout = self._scope.start(self._cancel_late_switch(round_seconds))
         if self._index + 1 < switch_index:
             await timeout  # The commit interrupts the round first.
+        self._scope.start(self._prepare_first_task())
         await self._check_for_changes()
         await worker.claim_manager.join(is_ready=True)
         worker.timeline.record_decision(f"the spare serves from round {switch_index}")
         await self._wait_for_commit(self._read_deltas_and_commit())
         return True
+
+    async def _prepare_first_task(self) -> None:
+        """Use a spare's idle time in the last round of its predecessor."""
 
     async def _cancel_late_switch(self, round_seconds: float) -> NoReturn:
         """Stop waiting for a predecessor that may be dead."""

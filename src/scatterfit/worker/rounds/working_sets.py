@@ -134,6 +134,17 @@ class WorkingSetTrainingRound(WorkingSetRound, TrainingRound):
                 list_keys = partial(self._exchange.model.list_keys, batches)
                 worker.listed_requests = {key: await worker.runtime.run_blocking(list_keys)}
 
+    async def _prepare_first_task(self) -> None:
+        """List the predecessor's last requests too, which saves downloading its contribution."""
+        if not self._operations.sections.has_one_shard:
+            return
+        worker = self._worker
+        key = RowKey(self._index + 1, self._first_shard_index)
+        await self._list_keys_early(key)
+        if (requests := worker.listed_requests.pop(key, None)) is not None:
+            worker.sent_requests[key.shard_index] = requests
+        await self._list_keys_early(key._replace(round_index=self._index + 2))
+
     async def _merge_slice(self, task: Task) -> None:
         operations = self._operations
         # The owners of a pull may need the memory of a locked slice.
