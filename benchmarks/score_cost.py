@@ -83,9 +83,12 @@ def run_step(step, arguments, paths):
     config = EmulatorConfig(faults="chaos" if step == "chaos" else "none", seed=arguments.seed)
     with open_local_platform(emulator, config) as platform:
         if step == "train":
-            job = {"data": {"train": INPUT_URL, **FIELD_COUNTS}, "model": {"type": arguments.type}}
+            table = {"type": arguments.type, "parameter_count": arguments.parameter_count}
+            job = {"data": {"train": INPUT_URL, **FIELD_COUNTS}, "model": table}
             return scatterfit.train(job, model, platform=platform)
         overrides = {"workers.count": 8, "workers.lifetime_seconds": 30} if step == "chaos" else {}
+        if arguments.memory_mb:  # A streamed table needs a longer lifetime.
+            overrides = {"workers.memory_mb": arguments.memory_mb}
         options = {"keep_columns": ["id"], "overrides": overrides, "platform": platform}
         result = scatterfit.score(model, INPUT_URL, f"s3://{BUCKET}/scores", **options)
     assert result.state == "succeeded", result.reason
@@ -99,6 +102,8 @@ def run_benchmark():
     parser.add_argument("directory", type=Path)
     parser.add_argument("--row-count", type=int, default=100_000_000)
     parser.add_argument("--type", default="fm")
+    parser.add_argument("--parameter-count", type=int)
+    parser.add_argument("--memory-mb", type=int, help="of the workers of score")
     parser.add_argument("--ids", choices=["random", "consecutive"], default="random")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--steps", nargs="+", default=["train", "score", "chaos"])

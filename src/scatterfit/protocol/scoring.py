@@ -32,6 +32,8 @@ class ScoringSpec(msgspec.Struct, frozen=True, kw_only=True):
     """The Arrow schema of every part: the kept columns, and then the predictions."""
     part_row_count: int
     """The rows of each part but a shard's last, so that all attempts write the same parts."""
+    max_block_size: int = 0
+    """The bytes of a block of a `StreamedTable`, or 0 if each worker holds the whole export."""
     is_outside_copy: bool = False
     """Never stored. Whether the run is in a copy of its store that does not include `prefix`."""
 

@@ -502,12 +502,13 @@ def decode_description(text: bytes) -> ModelDescription:
 
 def check_parameters(trained: TrainedModel) -> None:
     description, tensors = trained.description, trained.tensors
-    if trained.mapped_table is None:
+    if not (shards := description.table_shards):
         names = tensors.keys() - description.extra_tensor_names
         if description.model_digest not in _iterate_digests({key: tensors[key] for key in names}):
             raise ValueError("the parameters do not match model_digest")
     else:
-        tensors = tensors | {TABLE_NAME: np.broadcast_to(np.float32(0), trained.mapped_table.shape)}
+        shape = sum(shard.row_count for shard in shards), shards[0].column_count
+        tensors = tensors | {TABLE_NAME: np.broadcast_to(np.float32(0), shape)}
     load_family(description.model).check_tensors(description.model, tensors)
 
 

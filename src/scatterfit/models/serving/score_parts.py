@@ -2,7 +2,7 @@
 
 from collections.abc import Iterable, Iterator, Sequence
 from functools import partial
-from itertools import chain, islice
+from itertools import chain, islice, starmap
 
 import numpy as np
 import pyarrow as pa
@@ -52,16 +52,22 @@ def measure_row_size(schema: pa.Schema, samples: Sequence[pa.RecordBatch]) -> fl
 
 
 def iterate_parts(
-    model: TrainedModel, batches: Iterable[RowBatch], encoded_schema: bytes, part_row_count: int
+    description: ModelDescription,
+    batches: Iterable[tuple[TrainedModel, RowBatch]],
+    encoded_schema: bytes,
+    part_row_count: int,
 ) -> Iterator[tuple[Buffer, int]]:
-    """Yield the content and the row count of each file. Neither depends on the sizes of batches."""
+    """Yield the content and the row count of each file. Neither depends on the sizes of batches.
+
+    Each of `batches` has rows, and comes with the model that predicts them.
+    """
     schema = pa.ipc.read_schema(pa.py_buffer(encoded_schema))
-    tables = (_score_batch(model, batch, schema) for batch in batches if batch.row_count)
+    tables = starmap(partial(_score_batch, schema), batches)
     groups = _regroup_rows(tables, schema, max(1, part_row_count // GROUPS_PER_PART))
     for first_group in groups:
         sink = pa.BufferOutputStream()
         row_count = 0
-        with _open_writer(sink, schema, model.description.list_prediction_names()) as writer:
+        with _open_writer(sink, schema, description.list_prediction_names()) as writer:
             for group in chain([first_group], islice(groups, GROUPS_PER_PART - 1)):
                 writer.write_table(group.combine_chunks())
                 row_count += len(group)
@@ -139,7 +145,7 @@ def _replace_null_type(kind: pa.DataType) -> pa.DataType:
     return pa.string() if pa.types.is_null(kind) else kind
 
 
-def _score_batch(model: TrainedModel, batch: RowBatch, schema: pa.Schema) -> pa.Table:
+def _score_batch(schema: pa.Schema, model: TrainedModel, batch: RowBatch) -> pa.Table:
     predictions = predict_batches(model, [batch])
     if model.description.model.task == "multiclass":
         values = _wrap_values(predictions.reshape(-1))

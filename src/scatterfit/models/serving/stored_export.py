@@ -22,13 +22,16 @@ def read_description(file: InputFile, source: FileSource) -> ModelDescription:
 
 
 def load_stored_export(files: Sequence[InputFile], source: FileSource) -> TrainedModel:
-    """Like `load_model` with `trust_code`. `files` are the tensor file and then its shards."""
+    """Like `load_model` with `trust_code`. `files` are the tensor file and then its shards.
+
+    Without those shards, the model has no table, and predicts only through a `StreamedTable`.
+    """
     file, *shard_files = files
     with translate_load_errors(file.name, file.name):
         text, tensors = read_tensors(file, source)
         description = verify_description(text, tensors)
         contents = download_ranges([(shard, range(shard.size)) for shard in shard_files], source)
-        shards = description.table_shards
-        model = TrainedModel(description, tensors, view_table(shards, contents) if shards else None)
+        table = view_table(description.table_shards, contents) if contents else None
+        model = TrainedModel(description, tensors, table)
         check_parameters(model)
     return model

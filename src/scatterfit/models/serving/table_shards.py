@@ -117,7 +117,7 @@ class MappedTable:
     def read_all_rows(self) -> Floats:
         table = np.empty(self.shape, np.float32)
         for index, shard in enumerate(self.shards):
-            _decode_rows(shard, table[index * len(self.shards[0]) :][: len(shard)])
+            decode_rows(shard, table[index * len(self.shards[0]) :][: len(shard)])
         return table
 
     def gather_rows(self, batch: RowBatch) -> tuple[Floats, RowBatch]:
@@ -218,7 +218,7 @@ def map_table(directory: Path, shards: Sequence[TableShard]) -> MappedTable:
 def view_table(shards: Sequence[TableShard], contents: Sequence[Buffer]) -> MappedTable:
     """Like `map_table`, given the bytes of each shard's file."""
     with ThreadPoolExecutor() as executor:
-        return MappedTable(list(executor.map(_view_verified_rows, shards, contents)))
+        return MappedTable(list(executor.map(view_verified_rows, shards, contents)))
 
 
 def _map_file(path: Path) -> Buffer:
@@ -228,7 +228,8 @@ def _map_file(path: Path) -> Buffer:
         return memoryview(mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ))
 
 
-def _view_verified_rows(shard: TableShard, content: Buffer) -> NDArray[Any]:
+def view_verified_rows(shard: TableShard, content: Buffer) -> NDArray[Any]:
+    """Raises `ValueError` unless `content` is the file of `shard`."""
     if format_shard_name(xxhash.xxh3_128_hexdigest(content)) != shard.file_name:
         raise ValueError(f"{shard.file_name} does not match the checksum in its name")
     size = shard.row_count * shard.column_count * np.dtype(shard.dtype).itemsize
@@ -236,7 +237,8 @@ def _view_verified_rows(shard: TableShard, content: Buffer) -> NDArray[Any]:
     return values.reshape(shard.row_count, shard.column_count)
 
 
-def _decode_rows(stored: NDArray[Any], rows: Floats) -> None:
+def decode_rows(stored: NDArray[Any], rows: Floats) -> None:
+    """Write the values of a shard's rows to `rows`."""
     if stored.dtype == np.uint16:
         np.left_shift(stored, 16, out=rows.view(np.uint32), dtype=np.uint32)
     else:

@@ -30,6 +30,7 @@ from scatterfit.models.serving.export import ModelDescription
 from scatterfit.models.serving.lookup_tables import read_listed_table
 from scatterfit.models.serving.score_parts import create_schema, list_kept_batches, measure_row_size
 from scatterfit.models.serving.serving_input import ListedFiles
+from scatterfit.models.serving.streamed_table import KEY_SIZE, get_subset_dtype
 from scatterfit.planner.choice import MEMORY_STEPS_MB
 from scatterfit.planner.environment import Environment
 from scatterfit.preparation.lookups.loading import TableSizeError
@@ -62,6 +63,19 @@ TABLE_MEMORY_RATIO = 2.5
 """The peak while a lookup table is read and sorted, relative to its size afterwards."""
 MAX_TABLE_SIZE = 4 << 30
 TABLE_BYTES_PER_SECOND = 150e6
+STREAMING_MEMORY_MB = 400
+"""Besides a block of a `StreamedTable`: the shards in transit, and the block's last batch."""
+MIN_BLOCK_SIZE = 128 << 20
+DISTINCT_FRACTION = 0.1
+"""Of a block's hashes, those with a hash bucket of their own. A higher one costs further blocks."""
+
+
+class ScoringPlan(NamedTuple):
+    job: PlannedJob
+    """With the export's tables and its workers."""
+    shard_offsets: tuple[int, ...]
+    max_block_size: int
+    """See `ScoringSpec` for both."""
 
 
 class InputSample(NamedTuple):
@@ -152,35 +166,41 @@ def _load_table(
 
 def plan_scoring(
     job: Job, export: StoredExport, sample: InputSample, environment: Environment
-) -> tuple[PlannedJob, tuple[int, ...]]:
-    """Return `job` with the export's tables and its workers, and `ScoringSpec.shard_offsets`.
-
-    For no deadline does a worker spend more than half of its time on its start.
-    """
+) -> ScoringPlan:
+    """For no deadline does a worker spend more than half of its time on its start."""
     description = export.description
     dataset = sample.dataset
     table_size = sum(table.decoded_size for table in sample.tables.values())
     training = extend_section(description.training, ResolvedTraining, shard_count=1, round_count=1)
-    memory_mb = _choose_memory(job, export, dataset, table_size, environment)
-    seconds = _estimate_seconds(description, training, dataset, memory_mb, environment)
-    load_size = sum(file.size for file in export.files) + sum(
-        t.size for t in sample.tables.values()
-    )
+    rows_size = _estimate_rows_size(description, sample)
+    memory_mb, block_size = _choose_memory(job, export, dataset, table_size, rows_size, environment)
+    row_seconds = _estimate_seconds(description, training, dataset, memory_mb, environment)
+    model_size = sum(file.size for file in export.files)
+    load_size = model_size * (not block_size) + sum(table.size for table in sample.tables.values())
+    # Each task of a streamed table downloads it at least once, so it should fill one block.
+    block_count = math.ceil(rows_size / block_size) if block_size else 0
+    download_seconds = model_size / environment.bytes_per_second
+    seconds = row_seconds + block_count * download_seconds
     load_seconds = load_size / environment.bytes_per_second + table_size / TABLE_BYTES_PER_SECOND
     cheapest_count = math.sqrt(FOLLOWING_COST * seconds / (START_SECONDS + load_seconds))
     timely_count = seconds / max(DEADLINE_FRACTION * job.limits.deadline_seconds - load_seconds, 1)
     timely_count = min(timely_count, seconds / (START_SECONDS + load_seconds))
     max_count = min(MAX_DEFAULT_WORKER_COUNT, max(1, environment.machine_memory_mb / memory_mb))
+    max_count = min(max_count, block_count or math.inf)
     count = job.workers.count or int(min(math.ceil(max(cheapest_count, timely_count)), max_count))
     task_seconds = min(TASK_SECONDS, job.workers.lifetime_seconds / 8)
-    shard_count = min(count * math.ceil(seconds / count / task_seconds), MAX_SHARD_COUNT)
+    task_count = seconds / task_seconds
+    if block_count:
+        task_count = max(block_count, row_seconds / _get_row_seconds(job, download_seconds))
+    shard_count = min(count * math.ceil(task_count / count), MAX_SHARD_COUNT)
     offsets = divide_files(dataset.files, shard_count)
     training = replace(training, shard_count=len(offsets) - 1, tuned=None)
     data = replace(dataset.config, train=job.data.train)
     resolved = extend_section(
         job, ResolvedJob, data=data, model=description.model, training=training
     )
-    return assign_workers(resolved, min(count, training.shard_count), memory_mb), offsets
+    planned = assign_workers(resolved, min(count, training.shard_count), memory_mb)
+    return ScoringPlan(planned, offsets, block_size)
 
 
 def _estimate_seconds(
@@ -214,21 +234,70 @@ def divide_files(files: Sequence[InputFile], shard_count: int) -> tuple[int, ...
     return tuple(sorted(offsets))
 
 
-def _choose_memory(
-    job: Job, export: StoredExport, dataset: Dataset, table_size: int, environment: Environment
-) -> int:
-    """Each worker holds the whole export, and lookup tables of `table_size` bytes."""
-    model_size = sum(file.size for file in export.files)
-    size = model_size + dataset.layout.decoded_size + TABLE_MEMORY_RATIO * table_size
-    required_mb = BASE_MEMORY_MB + math.ceil(size / 2**20)
-    required_mb += EXPRESSION_MEMORY_MB * bool(list_job_steps(dataset.config, has_label=False))
-    required_mb += PYTORCH_MEMORY_MB * (not load_family(export.description.model).has_fast_import)
-    sizes = sorted(environment.memory_sizes_mb) or MEMORY_STEPS_MB
-    memory_mb = job.workers.memory_mb or next((mb for mb in sizes if mb >= required_mb), sizes[-1])
-    if memory_mb < required_mb - BASE_MEMORY_MB / 3:
-        tables = f" and tables of {table_size / 2**20:,.0f} MB" if table_size else ""
+def _get_row_seconds(job: Job, download_seconds: float) -> float:
+    """Return how long a task of a streamed table may spend on its rows.
+
+    A task must end within one invocation, also if its rows turn out to need a second block.
+    """
+    lifetime_seconds = job.workers.lifetime_seconds
+    if 3 * download_seconds > lifetime_seconds:
         raise InvalidJobError(
-            f"each worker holds the export of {model_size / 2**20:,.0f} MB{tables}, so it needs "
-            f"about {required_mb} MB, but workers.memory_mb is {memory_mb}"
+            f"the export does not fit in a worker, so each task downloads it in about "
+            f"{download_seconds:.0f} s; workers.lifetime_seconds is {lifetime_seconds:g}, but must "
+            "be at least three times that"
         )
-    return memory_mb
+    return lifetime_seconds / 8
+
+
+def _estimate_rows_size(description: ModelDescription, sample: InputSample) -> float:
+    """Return the bytes of all rows and their hash buckets in the blocks of a `StreamedTable`."""
+    if not (shards := description.table_shards):
+        return 0
+    summary = sample.dataset.summary
+    hash_count = (summary.field_count + summary.mean_list_value_count) * len(
+        description.data.label_names
+    )
+    bucket_size = KEY_SIZE + shards[0].column_count * get_subset_dtype(shards).itemsize
+    row_size = sample.dataset.parsed_row_size + PART_SIZE / sample.part_row_count
+    return max(summary.row_count, 1) * (row_size + DISTINCT_FRACTION * hash_count * bucket_size)
+
+
+def _choose_memory(
+    job: Job,
+    export: StoredExport,
+    dataset: Dataset,
+    table_size: int,
+    rows_size: float,
+    environment: Environment,
+) -> tuple[int, int]:
+    """Return `workers.memory_mb` and `ScoringSpec.max_block_size`.
+
+    Each worker holds lookup tables of `table_size` bytes, and the whole export if that fits.
+    """
+    size = dataset.layout.decoded_size + TABLE_MEMORY_RATIO * table_size
+    base_mb = BASE_MEMORY_MB + size / 2**20
+    base_mb += EXPRESSION_MEMORY_MB * bool(list_job_steps(dataset.config, has_label=False))
+    base_mb += PYTORCH_MEMORY_MB * (not load_family(export.description.model).has_fast_import)
+    sizes = sorted(environment.memory_sizes_mb) or MEMORY_STEPS_MB
+
+    def select_size(min_mb: float) -> int:
+        return job.workers.memory_mb or next((mb for mb in sizes if mb >= min_mb), sizes[-1])
+
+    model_mb = sum(file.size for file in export.files) / 2**20
+    required_mb = math.ceil(base_mb + model_mb)
+    if (memory_mb := select_size(required_mb)) >= required_mb - BASE_MEMORY_MB / 3:
+        return memory_mb, 0
+    content = f"the export of {model_mb:,.0f} MB"
+    if shards := export.description.table_shards:
+        index_size = sum(shard.row_count for shard in shards) / 4
+        base_mb += STREAMING_MEMORY_MB + (export.files[0].size + index_size) / 2**20
+        memory_mb = select_size(base_mb + max(rows_size, MIN_BLOCK_SIZE) / 2**20)
+        if (block_size := int((memory_mb - base_mb) * 2**20)) >= MIN_BLOCK_SIZE:
+            return memory_mb, block_size
+        if (streamed_mb := math.ceil(base_mb + MIN_BLOCK_SIZE / 2**20)) < required_mb:
+            content, required_mb = "a part of the export", streamed_mb
+    tables = f" and tables of {table_size / 2**20:,.0f} MB" if table_size else ""
+    raise InvalidJobError(
+        f"each worker holds {content}{tables}, so it needs about {required_mb} MB, but "
+        f"workers.memory_mb is {memory_mb}"
+    )

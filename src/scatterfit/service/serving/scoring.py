@@ -123,7 +123,7 @@ async def _prepare_spec(
     connection: Connection, job: Job, export: StoredExport, sample: InputSample, output: str
 ) -> RunSpec:
     environment = connection.platform.describe_environment(job.emulator)
-    planned, shard_offsets = plan_scoring(job, export, sample, environment)
+    planned, shard_offsets, max_block_size = plan_scoring(job, export, sample, environment)
     workers = planned.workers
     check_function_exists(connection.platform.function, workers.memory_mb, workers.lifetime_seconds)
     inputs = Inputs(sample.dataset, None, model_files=export.files, lookups=sample.tables)
@@ -141,6 +141,7 @@ async def _prepare_spec(
         shard_offsets=shard_offsets,
         schema=sample.schema,
         part_row_count=sample.part_row_count,
+        max_block_size=max_block_size,
     )
     await acquire_output(connection, scoring, run_id)
     larger_sizes = list_larger_memory_sizes(planned, environment, job.workers.memory_mb)

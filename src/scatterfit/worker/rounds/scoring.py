@@ -77,14 +77,23 @@ class ScoringRound(EvaluationRound):
     def _write_parts(
         self, bridge: ThreadBridge, shard_index: int, batches: Iterable[RowBatch]
     ) -> RowCounts:
-        from scatterfit.models.serving.score_parts import iterate_parts  # Both load Numba.
+        from scatterfit.models.serving.score_parts import iterate_parts  # All three load Numba.
         from scatterfit.models.serving.stored_export import load_stored_export
+        from scatterfit.models.serving.streamed_table import StreamedTable
 
         run, scoring = self._worker.run, self._scoring
+        source = StoreFileSource(run.client, bridge, run.keys)
+        files = self._inputs.model_files
         if self._model is None:
-            source = StoreFileSource(run.client, bridge, run.keys)
-            self._model = load_stored_export(self._inputs.model_files, source)
-        parts = iterate_parts(self._model, batches, scoring.schema, scoring.part_row_count)
+            self._model = load_stored_export(files[:1] if scoring.max_block_size else files, source)
+        model = self._model
+        batches = (batch for batch in batches if batch.row_count)
+        if scoring.max_block_size:
+            table = StreamedTable(model, files[1:], source)
+            pairs = table.attach_models(batches, scoring.max_block_size)
+        else:
+            pairs = ((model, batch) for batch in batches)
+        parts = iterate_parts(model.description, pairs, scoring.schema, scoring.part_row_count)
         row_counts: RowCounts = {}
         for content, row_count in parts:
             name = format_part_name(run.spec.run_id, shard_index, len(row_counts))
