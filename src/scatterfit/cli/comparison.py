@@ -78,7 +78,8 @@ def _list_differing_keys(row: dict[str, str], rows: Sequence[dict[str, str]]) ->
 def _list_features(data: dict[str, Any]) -> set[str]:
     """A numeric column has a suffix, because it is another feature than its categorical form."""
     numeric = (f"{name}(numeric)" for name in data.get("numeric", ()))
-    return {*numeric, *data.get("categorical", ()), *map("*".join, data.get("crosses", ()))}
+    names = [*data.get("categorical", ()), *data.get("vectors", ())]
+    return {*numeric, *names, *map("*".join, data.get("crosses", ()))}
 
 
 def _shorten_items(items: list[str]) -> list[str]:
