@@ -238,3 +238,25 @@ def test_delay_of_a_new_ad_is_not_learned_as_its_rate():
     write_streams(rows, 14, upload_hours=0)
     scatterfit.train_reference(create_job(14), "model")
     np.testing.assert_allclose(measure_calibrations(rows[is_new]), 1, atol=0.15)
+
+
+@pytest.mark.parametrize("change", ["upgrade", "window"])
+def test_chain_without_valid_delay_counts_trains_no_open_row(change, monkeypatch):
+    """After either change, no selected row is closed."""
+    rows = generate_changing_rows(100_000, 13, 99)
+    platform = ToyPlatform()
+    for day in (11, 12, 13):
+        write_streams(rows, day, upload_hours=0)
+        job = create_job(day) | {"registry": {}}
+        with monkeypatch.context() as patch:
+            if change == "window" and day > 11:
+                job["data"]["events"]["converted"]["window_seconds"] = [0, 14 * 86_400]
+            elif change == "upgrade" and day > 11:
+                job["data"]["train_range"] = ["{date-3}", "{date-1}"]
+            elif change == "upgrade":
+                patch.setattr(
+                    "scatterfit.service.submission.joining.list_delayed_labels", lambda _: []
+                )
+            result = scatterfit.train(job, "model", platform=platform)
+        assert result.promotion.is_promoted, result.promotion.failures
+        np.testing.assert_allclose(measure_calibrations(rows), 1, atol=0.1)

@@ -97,6 +97,8 @@ class InputSummary(msgspec.Struct, frozen=True):
     """For each of those, the share of all rows that its head trains on while they are open."""
     base_delayed_indices: tuple[int, ...] = ()
     """The `delayed_indices` of a warm start's base."""
+    has_changed_windows: bool = False
+    """Whether one of those labels had another window there, in whose parts delays are counted."""
     vector_fields: tuple[Field, ...] = ()
     """Those of `data.vectors`, in order. `field_count` includes the hash that each has."""
 
@@ -125,10 +127,14 @@ class InputSummary(msgspec.Struct, frozen=True):
         """The number of unweighted rows that carry as much information as the input."""
         return self.row_count * self.mean_weight / self.unit_weight
 
+    @property
+    def inherits_delays(self) -> bool:
+        """Whether the delay counts of a warm start's base, if any, are valid for this run."""
+        return self.delayed_indices == self.base_delayed_indices and not self.has_changed_windows
+
     def count_resliced_shards(self, shard_count: int) -> int:
         """Return the shards of a warm start's base if its slices differ from the run's, or 0."""
-        has_same_arrays = self.delayed_indices == self.base_delayed_indices
-        is_same = has_same_arrays and self.base_shard_count == shard_count
+        is_same = self.inherits_delays and self.base_shard_count == shard_count
         return 0 if is_same else self.base_shard_count or 0
 
     def count_open_rows(self, label_index: int) -> int:

@@ -90,7 +90,7 @@ class ReslicedBase:
         self._model = _create_model(model, training, summary, self.slice_count)
         # The base has this many first arrays too. The others are delay counts, and start at 0.
         self._exchange_count = len(self._model.exchanges)
-        if summary.delayed_indices != indices:
+        if not summary.inherits_delays:
             self._exchange_count -= len(summary.delayed_indices)
 
         self._reads: WeakValueDictionary[int, _SharedRead] = WeakValueDictionary()

@@ -84,7 +84,7 @@ def list_label_failures(
             select_head_history(history, index),
             comparisons[index] if has_holdout else None,
             has_holdout,
-            MIN_DELAYED_POSITIVE_COUNT * (names[index] in list_delayed_labels(data)),
+            names[index] in list_delayed_labels(data),
         )
     ]
 
@@ -95,7 +95,7 @@ def list_gate_failures(
     history: Sequence[Statistics],
     comparison: Comparison | None,
     has_holdout: bool = True,
-    min_positive_count: int = 0,
+    is_delayed: bool = False,
 ) -> list[str]:
     """Return why the candidate must not be promoted. An empty list means that it passes."""
     metrics = evaluation.metrics
@@ -115,8 +115,11 @@ def list_gate_failures(
     checks = checks if has_holdout else []
     is_unchanged = evaluation.intercept is not None and history and not totals.row_count
     # The shards of a first round score their rows with the untrained model.
-    if len(history) != 1 and not is_unchanged and totals.positive_count >= min_positive_count:
+    has_few_events = is_delayed and totals.positive_count < MIN_DELAYED_POSITIVE_COUNT
+    if len(history) != 1 and not is_unchanged and not has_few_events:
         entropy = compute_late_entropy(history)
+        if is_delayed:  # A change shows only in its last rows, before the head has adapted to it.
+            entropy = min(filter(None, (entropy, compute_late_entropy([totals]))), default=None)
         checks.insert(1, ("training normalized entropy", entropy, "max_normalized_entropy"))
     if comparison is None:
         checks.append(("training positive rate", rate, "max_first_positive_rate"))

@@ -15,6 +15,7 @@ from scatterfit.config.nightly import get_instant
 from scatterfit.core.rows import InputSummary
 from scatterfit.core.versions import KERNEL_VERSION
 from scatterfit.data.features.columns import get_features
+from scatterfit.data.labels.maturity import list_delayed_labels
 from scatterfit.data.schema import fold_name
 from scatterfit.errors import CorruptObjectError, InvalidJobError
 from scatterfit.models.interface.family import load_family
@@ -188,8 +189,15 @@ def adopt_base(
         is_warm_start=True,
         base_shard_count=base.spec.shard_count,
         base_delayed_indices=base_summary.delayed_indices,
+        has_changed_windows=bool(base_summary.delayed_indices)
+        and _list_delayed_windows(job.data) != _list_delayed_windows(base.spec.job.data),
     )
     return job, replace(inputs, train=replace(inputs.train, summary=summary))
+
+
+def _list_delayed_windows(data: DataConfig) -> dict[int, float]:
+    names = list_delayed_labels(data)
+    return {data.label_names.index(name): data.events[name].window_seconds[1] for name in names}
 
 
 async def pin_unnamed_base(job: Job, base: Run) -> Job:

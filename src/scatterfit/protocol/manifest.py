@@ -21,7 +21,7 @@ _ADDED_FIELDS = {
     "summary": (
         *("conditional_label_indices", "has_gate", "overlap", "has_version_7_evaluation"),
         *("has_version_8_merges", "rate_model", "delayed_indices", "open_fractions"),
-        "base_delayed_indices",
+        *("base_delayed_indices", "has_changed_windows"),
         "vector_fields",
     ),
     "order": ("interleaves_further_labels",),

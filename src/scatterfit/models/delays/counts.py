@@ -84,7 +84,8 @@ class DelayEstimator:
     def discount_rows(self, batch: RowBatch) -> Floats:
         """Return a factor on the weight of each row, which is low if its share is uncertain.
 
-        The open rows of a new advertiser do not tell slow conversions from rare ones.
+        The open rows of a new advertiser do not tell slow conversions from rare ones. Until some
+        rows have closed, no open row does, and its factor is 0.
         """
         assert batch.label_intervals is not None
         levels = decode_intervals(batch.label_intervals[:, 0]).end_levels
@@ -95,7 +96,7 @@ class DelayEstimator:
         ratios = sum_rows(is_later * hazards * hazards / (1 - hazards) * variances)
         ratios /= TOLERATED_VARIANCE
         factors = np.ones(batch.row_count, np.float32)
-        factors[rows] = 1 / (1 + ratios * ratios * ratios)
+        factors[rows] = self._model.is_identified / (1 + ratios * ratios * ratios)
         return factors
 
     def compute_exposures(self, batch: RowBatch) -> Exposures:

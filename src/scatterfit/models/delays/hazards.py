@@ -17,6 +17,7 @@ from scatterfit.models.delays.shape import HAZARD_COUNT, MAX_FIELD_COUNT, TERMS,
 PRIOR_HAZARDS = (0.3, 0.15, 0.1, 0.07, 0.05, 0.04, 0.03)
 PRIOR_TRIAL_COUNT = 4.0
 """Until rows show otherwise, most events are expected early in the window."""
+MIN_TRIAL_COUNT = 20
 MAX_HAZARD = 0.95
 MIN_DEVIATION_COUNT = 4.0
 """A field is chosen if its slots differ by this many standard deviations more than by chance."""
@@ -57,6 +58,11 @@ class HazardModel:
         for index in range(len(self._factors)):
             hazards = self._apply_term(index, hashes, hazards)
         return hazards
+
+    @property
+    def is_identified(self) -> bool:
+        """Whether every hazard has enough trials. Those of the last one are closed rows."""
+        return bool(self._totals[0].min() >= MIN_TRIAL_COUNT)
 
     def estimate_variances(self, hashes: Indices) -> Reals:
         """Return the relative variance of each result of `predict_hazards`."""

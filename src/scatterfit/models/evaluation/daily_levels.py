@@ -28,6 +28,7 @@ MAX_PROBE_HASH_COUNT = 32_768
 """Both limits apply to the probe of one weekday."""
 MAX_PROBE_VARIANCE_RATIO = 2
 """A small part of a day has only a few hours, so it does not replace the probe of a whole day."""
+UNCONFIRMED_DAY_COUNT = 4
 LAST_ROWS_NOISE = 0.05
 """The logit by which the last steps of training can miss the level of their rows."""
 
@@ -119,7 +120,9 @@ class DailyLevels:
         Otherwise it is new, and only the difference from the nearest day remains.
         """
         sign = math.copysign(1, fit.offset)
-        days = self._offsets.values()
+        days = [self._offsets[day] for day in sorted(self._offsets)]
+        # The forecast takes the first closed days of a new level for a part of the weekly cycle.
+        days = days[: max(len(days) - UNCONFIRMED_DAY_COUNT, 7)]
         novelty = min((sign * day.offset + math.sqrt(day.variance) for day in days), default=0)
         novelty = min(novelty, abs(fit.offset))
         if (shift := min(2 * (novelty - LAST_ROWS_NOISE), novelty)) <= 0:

@@ -29,6 +29,8 @@ from scatterfit.models.network.rounds import DECAY_FRACTION, RoundPlan
 
 MIN_EARLY_DECAY = 0.2
 """A head's last rows are only estimated, so any rows after them must still be learned."""
+MIN_WEIGHT_FACTOR = 0.05
+"""Minibatches of rows that are discounted further would only shrink RMSProp's second moments."""
 MIN_MISSING_POSITIVE_COUNT = 20
 """If this many positive rows are expected before the first one, the label starts late."""
 LATE_LABEL_RATE_RATIO = 0.25
@@ -94,11 +96,10 @@ class HeadTask:
             batch = select_rows(batch, mark_trained_intervals(batch.label_intervals[:, 0]))
             if self._plan.dense_step_size:  # Later epochs would count each delay again.
                 self._delays.count_rows(batch)
-            exposures = self._delays.compute_exposures(batch)
             factors = self._delays.discount_rows(batch)
-            batch = replace(
-                batch, weights=factors * (1 if batch.weights is None else batch.weights)
-            )
+            weights = factors if batch.weights is None else factors * batch.weights
+            batch = select_rows(replace(batch, weights=weights), factors >= MIN_WEIGHT_FACTOR)
+            exposures = self._delays.compute_exposures(batch)
         self._exposures.append(exposures)
         return batch
 
