@@ -77,6 +77,18 @@ The aim, no more time than with one shard, is missed. The tasks' CPU times had p
 they share. With 32 shards, four processes spent 101 CPU seconds on training and 20 on merges for `deepfm`, and 22 and 32 for `fm`.
 What stands in the way is the fixed time of a task, about 30 ms, and that a merge of `fm` visits every hash bucket.
 
+Commit c35ae2a0 computes the update of many nearly empty blocks together, which was a quarter of a small task, and its merge of `fm` takes 0.7 of the time. Three alternating
+runs on 16 cores of a sandbox with no other work, whose host was busy during the first two:
+
+| Job | 1 shard | 16 shards | 32 shards |
+| --- | --- | --- | --- |
+| `deepfm`, streams | 34.4, 34.4, 20.8 | 56.4, 29.0, 24.2 | 50.7, 43.0, 37.2 |
+| `fm`, text | 11.3, 8.1 | 14.4, 11.7 | 14.7, 13.1 |
+
+The first run of `fm` met the measurement's time limit. **The aim is still missed,** by factors of 1.2 to 1.8 in the quiet run. With 32 shards, the 16 processes of `deepfm` spend 74 CPU
+seconds on 2,912 tasks, 10 on merges, 4 on deltas and 11 on their starts, and the parent about 12 on forwarding. Those of `fm` spend 18 on tasks, 14 on merges, 11 on deltas and 10 on their
+starts. A replica in shared memory would save the deltas, and payloads in shared memory the forwarding. Neither is built.
+
 ## Headers of many files
 
 `plan` on 10,000 files spent nearly all its time on their headers, in 64 threads. The guess was the

@@ -31,6 +31,10 @@ about 0.03, and `fm` misses it with many fields. The ratios include the faster e
 period. A request of 100 rows takes 65 to 75 µs in its kernel, before and after, with equal bits. Compiling the `deepfm` kernels
 takes 50 CPU seconds instead of 38. A small job gives one digest with SSE2, AVX2 and AVX-512, and under QEMU with arm64.
 
+A fourth series ran at c35ae2a0 in a sandbox with no other work, whose host was busy. It has three runs on new rows, each of three alternating tasks. The medians of the
+ratios were 0.59, 0.59 and 0.74 for `deepfm` with 20 fields, and 0.73, 0.66 and 0.65 with 89. For `fm` they were 0.73, 0.72 and 0.66, and 0.81, 0.91 and 0.93. So both types
+meet their aims with 20 fields in the median run, and miss them with 89. There, the lookup of the keys is a fifth of an `fm` task, and the encoding about a tenth.
+
 ## The parts
 
 One profile of timer samples with 20 fields, in ns per row. The rooflines of the products assume that a third of the first layer's

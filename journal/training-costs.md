@@ -72,6 +72,16 @@ Three real workers with those tasks used 1.83 CPU seconds per round before, and 
 is the time of 16 repeated merges. Without it, a death in the second half of the run costs 4 to 7 s more, and one in the first half the same. So it would pay from three to five
 deaths per run on (computed). A death cannot trigger a checkpoint, because the manifest's digests cover it.
 
+## The next full-size run
+
+Commit ab6a192d had these changes, but it trained on 2.55 billion rows instead of 1.54, on 32 shards, because a bug had left its input without a model of the rates. Its
+rounds are therefore not comparable: a task took 1.67 s for 1.08M rows. The last checkpoint took 1.2 s. The run showed two faults of this design (measured):
+
+- **The batched uploads of set-aside rows delayed the evaluation by 7 s.** Ten workers handed over to spares without storing their last rows, and six successors read those inputs
+  again. The rule had covered only the end of a lifetime. A worker now stores every task's rows once it has started a successor. A death still costs that time.
+- **A switch to a spare delayed its round by about 1.4 s.** For 0.45 s of that, the spare downloaded its predecessor's last contribution, only for the requests in it. It now lists those keys
+  while it waits. It still repeats the last merge beside its first training, and faults in its first working set.
+
 ## Fewer polls do not pay
 
 A GET costs as much as 14 ms of an idle worker. Simulated with 28 shards of this size on recorded hosts, as means of four to six seeds. `benchmarks/experiments/fewer_polls.patch`
