@@ -82,6 +82,22 @@ rounds are therefore not comparable: a task took 1.67 s for 1.08M rows. The last
 - **A switch to a spare delayed its round by about 1.4 s.** For 0.45 s of that, the spare downloaded its predecessor's last contribution, only for the requests in it. It now lists those keys
   while it waits. It still repeats the last merge beside its first training, and faults in its first working set.
 
+With the rates repaired, and still without those two fixes, the same commit trained on 1.33 billion rows. Each column is one measured run. The seeds, the hosts, the plans and the
+choice of spares differ, so the difference is not the gain of this file's changes alone.
+
+| The training and the evaluation | bf1ee921, 28 × 70 | ab6a192d, 24 × 66 | Aim |
+| --- | --- | --- | --- |
+| Seconds | 317 | 279 | 230 |
+| Functions + GETs + PUTs and LISTs + storage, $ | 0.257 + 0.098 + 0.040 + 0.031 = 0.43 | 0.193 + 0.069 + 0.027 + 0.021 = 0.31 | 0.27 |
+| GETs per section, without about 12 of logs for each task | 2.0 | 2.0 | 1.3 |
+| PUTs per task | 3.9 | 3.3 | |
+| Stored for a day, GB | 42.7 | 27.8 | |
+| Logs downloaded, with the join's | 1.13 | 1.17 | 1.05 |
+| Peak memory, MB | 1,349 | 1,465 | |
+
+**All aims are missed.** The median worker's own round takes 3.1 s, and the rounds take 4.0 s. Its CPU time is 3.0 s per round, for a sixth more raw rows than before. The evaluation again waited
+9 s for set-aside rows. The planner projects 227 s and $0.27 for this plan, because it assumes faster and more even hosts.
+
 ## Fewer polls do not pay
 
 A GET costs as much as 14 ms of an idle worker. Simulated with 28 shards of this size on recorded hosts, as means of four to six seeds. `benchmarks/experiments/fewer_polls.patch`
