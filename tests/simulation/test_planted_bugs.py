@@ -140,9 +140,9 @@ def test_overwritten_parent_stays_in_the_cache(expect_violation):
     """A new generation interrupts the uploads, so the merges of round 2 are repeated."""
     compute_slice = merging._compute_slice
 
-    async def keep_parent_state(worker, operations, task):
+    async def keep_parent_state(worker, *arguments):
         entries = dict(worker.slice_states)
-        merged = await compute_slice(worker, operations, task)
+        merged = await compute_slice(worker, *arguments)
         worker.slice_states.update(entries)
         return merged
 

@@ -25,8 +25,8 @@ def resident_slices(monkeypatch):
     observations = defaultdict(list)
     compute_slice = merging._compute_slice
 
-    async def compute_observed_slice(worker, operations, task):
-        merged = await compute_slice(worker, operations, task)
+    async def compute_observed_slice(worker, *arguments):
+        merged = await compute_slice(worker, *arguments)
         locked_indices = {index for index, lock in worker.slice_locks.items() if lock.locked()}
         observations[worker.runtime.launcher_id].append(locked_indices | set(worker.slice_states))
         return merged
