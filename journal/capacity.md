@@ -27,7 +27,10 @@ but would mistake a slow cold start for a missing worker. It was not built.
 A worker counts free capacity with simultaneous warm-ups, which the platform rejects instead of queueing. The holder of index 0 does so after 30 s and then ever more rarely, and only if the remaining
 rounds would repay restoring all slices. A restart by the watchdog always launches the planned count.
 
-## A wrong guess
+## Wrong guesses
+
+On real workers with a declared 576 MB, the smaller fleet ran out of memory again and again, and took 3.3 times as long (measured once). The taker's own peak now rules out a size, and
+the fleet stays as it is if no size remains.
 
 We expected the smaller fleet to work like any other with two shards for each worker. It had over 100 takeovers without a fault. A worker wrote a heartbeat only during one long task, and a series
 of four short ones outlasted the observers' timeout. Tasks without a wait between them now count as one.

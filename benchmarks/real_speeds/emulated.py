@@ -26,9 +26,11 @@ from scatterfit.config.emulator import EmulatorConfig
 from scatterfit.config.faults import FaultRule
 from scatterfit.config.job import ResolvedWorkers
 from scatterfit.emulator.launcher import open_local_emulator
+from scatterfit.planner.choice import list_larger_memory_sizes
 from scatterfit.planner.environment import Environment
 from scatterfit.protocol.reports import read_reports
 from scatterfit.service.operations import operate_on_run
+from scatterfit.service.submission import preparation
 from scatterfit.synthetic.streams.example_job import JOB_TEXT
 from scatterfit.synthetic.streams.workload import StreamWorkload
 from tests.faults.checked_run import assign_join_workers
@@ -85,6 +87,11 @@ def create_job(options, logs, emulator_directory, buckets):
     return tables | {"data": data}
 
 
+def list_undeclared_sizes(job, environment, declared_mb):
+    """`--memory-mb` stands for the planner's choice, which a run may raise."""
+    return list_larger_memory_sizes(job, environment)
+
+
 def train_case(options, logs, case_name, seed):
     """Return the digest."""
     with (
@@ -92,6 +99,7 @@ def train_case(options, logs, case_name, seed):
         open_local_emulator(Path(name), create_config(options, case_name, seed)) as platform,
         assign_join_workers(JOIN_WORKERS),
         patch.object(Environment, "limit_to_quota", lambda _, count: count),  # It is unreported.
+        patch.object(preparation, "list_larger_memory_sizes", list_undeclared_sizes),
     ):
         job = create_job(options, logs, Path(name), platform.store.buckets)
         result = scatterfit.train(job, platform=platform)

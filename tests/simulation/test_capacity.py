@@ -10,6 +10,7 @@ from simulation.chaos import create_chaos_scenario
 from simulation.checker import check_history
 from simulation.faults import Fault
 from simulation.fleet_changes import add_fleet_changes
+from simulation.runtime import SimulatedRuntime
 from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
 from tests.simulation.test_scripted_faults import simulate_and_check
@@ -81,6 +82,13 @@ def test_workers_with_more_shards_get_the_memory_for_their_slices():
     reports = [worker.report for worker in world.functions.started if worker.report]
     spans = [span for report in reports if report.launch_epoch == 1 for span in report.spans]
     assert not any(span.activity == "repeat merge" for span in spans)
+
+
+@pytest.mark.parametrize(("sizes", "expected"), [((), []), ((4096,), [(3, 4096)])])
+def test_a_fleet_does_not_shrink_into_too_little_memory(monkeypatch, sizes, expected):
+    monkeypatch.setattr(SimulatedRuntime, "get_peak_memory_mb", lambda runtime: 2900.0)
+    world = simulate_and_check(SCENARIO, concurrency_quota=5, larger_memory_sizes_mb=sizes)
+    assert list_launches(world) == [(6, 3008), *expected]
 
 
 @pytest.mark.parametrize("timing", ["before", "after"])

@@ -11,6 +11,7 @@ from contextlib import suppress
 
 from msgspec.structs import replace
 
+from scatterfit.core.billing import MEMORY_MB_PER_VCPU
 from scatterfit.core.concurrency import gather, map_concurrently
 from scatterfit.errors import FunctionError
 from scatterfit.fleet.handover import estimate_load_seconds
@@ -32,6 +33,7 @@ FIRST_GROWTH_CHECK_SECONDS = 30.0
 MAX_CHECK_INTERVAL_SECONDS = 240.0
 LAUNCH_SECONDS = 10.0
 """For the old workers to exit and the new ones to start."""
+MAX_PEAK_FRACTION = 0.85
 
 
 def count_even_workers(shard_count: int, capacity: int) -> int:
@@ -136,32 +138,50 @@ async def _count_free_environments(worker: WorkerContext, max_count: int) -> int
 async def _resize_fleet(worker: WorkerContext, capacity: int) -> None:
     worker_count = count_even_workers(worker.run.spec.shard_count, capacity)
     reason = f"the concurrency quota admits {capacity} invocations"
-    if _is_launch_worthwhile(worker):
-        memory_mb = _choose_memory_size(worker, worker_count)
+    memory_mb = _choose_memory_size(worker, worker_count)
+    if memory_mb is not None and _is_launch_worthwhile(worker):
         await worker.supervisor.resize_fleet(worker_count, memory_mb, reason)
 
 
-def _choose_memory_size(worker: WorkerContext, worker_count: int) -> int:
-    """Return the smallest size that keeps the slices, and as many rows as a planned worker does.
+def _choose_memory_size(worker: WorkerContext, worker_count: int) -> int | None:
+    """Return the smallest size that suits the shards of each of `worker_count` workers, if any.
 
-    The quota counts invocations of any size. A worker that lacks this memory reads its rows twice,
-    or restores its slices in every round.
+    The quota counts invocations of any size. A worker with too little memory reads its rows twice,
+    or restores its slices in every round. Up to one vCPU, a larger one is as much faster as dearer.
     """
-    spec = worker.run.spec
-    control = worker.supervisor.control
-    planned_mb = spec.job.workers.memory_mb
-    if not (larger_sizes := control.list_larger_memory_sizes(worker.run)):
-        return control.fleet.memory_mb
-    planned_shard_count = math.ceil(spec.shard_count / control.fleet.worker_count)
-    planned = plan_memory_budget(spec.job, planned_shard_count, planned_mb)
-    shard_count = math.ceil(spec.shard_count / worker_count)
-    # A whole fleet with more than the planned size has run out of memory before.
-    is_whole = control.launched_count == control.fleet.worker_count
-    min_mb = control.fleet.memory_mb if is_whole else planned_mb
-    for memory_mb in (min_mb, *(size for size in larger_sizes if size > min_mb)):
-        budget = plan_memory_budget(spec.job, shard_count, memory_mb)
+    job = worker.run.spec.job
+    fleet = worker.supervisor.control.fleet
+    planned_shard_count = math.ceil(worker.run.spec.shard_count / fleet.worker_count)
+    shard_count = math.ceil(worker.run.spec.shard_count / worker_count)
+    planned = plan_memory_budget(job, planned_shard_count, job.workers.memory_mb)
+    cpu_mb = min(job.workers.memory_mb * shard_count / planned_shard_count, MEMORY_MB_PER_VCPU)
+
+    def is_suitable(memory_mb: int) -> bool:
+        budget = plan_memory_budget(job, shard_count, memory_mb)
         has_slices = budget.cached_count >= shard_count or not planned.cached_count
-        is_affordable = not find_limit_refusal(control.limits.max_cost_usd, memory_mb)
-        if has_slices and budget.retained_bytes >= planned.retained_bytes and is_affordable:
-            return memory_mb
-    return control.fleet.memory_mb
+        has_rows = budget.retained_bytes >= planned.retained_bytes
+        return has_slices and has_rows and memory_mb >= cpu_mb
+
+    sizes = _list_memory_sizes(worker, worker_count)
+    return next(filter(is_suitable, sizes), sizes[-1] if sizes else None)
+
+
+def _list_memory_sizes(worker: WorkerContext, worker_count: int) -> list[int]:
+    """Return the sizes that the run allows, and at which the workers will probably survive."""
+    control = worker.supervisor.control
+    sizes = [control.fleet.memory_mb]
+    larger_sizes = control.list_larger_memory_sizes(worker.run)
+    # A whole fleet has more than the planned size only if it has run out of memory.
+    if larger_sizes and control.launched_count < control.fleet.worker_count:
+        sizes = [worker.run.spec.job.workers.memory_mb]
+    sizes += [
+        size
+        for size in larger_sizes
+        if size > sizes[0] and not find_limit_refusal(control.limits.max_cost_usd, size)
+    ]
+    if worker_count > control.launched_count:
+        return sizes
+    # This worker has taken over an index, so its peak is about that of the smaller fleet.
+    return [
+        size for size in sizes if MAX_PEAK_FRACTION * size > worker.runtime.get_peak_memory_mb()
+    ]
