@@ -162,6 +162,15 @@ def test_rows_whose_numbers_have_a_finer_unit_are_refused(version_time, row_time
     ("data", "message"),
     [
         ({"time": None}, "time needs data.time"),
+        (
+            {
+                "categorical": ["user.a"],
+                "holdout_fraction": 0.2,
+                "weight": "w",
+                "weight_kind": "count",
+            },
+            "add 'key' to data.categorical",
+        ),
         ({"time": "user.updated_at"}, "must not depend on data.lookups.user"),
         ({"categorical": ["user"]}, "whose columns are user.COLUMN"),
         ({"derived": {"key": "user.serial + 1"}}, "collides with the rows' column 'key'"),
@@ -171,3 +180,12 @@ def test_an_invalid_job_is_refused(data, message):
     job = {"train": "logs", "time": "time", "categorical": ["a"], "lookups": {"user": LOOKUP}}
     with pytest.raises(InvalidJobError, match=message):
         load_job({"data": job | data})
+
+
+@pytest.mark.parametrize("file_format", FORMATS)
+def test_the_key_na_is_not_missing(file_format):
+    table = pa.table({"id": ["NA", "EU", "NULL"], "serial": [1, 2, 3]})
+    table = load_users(table, file_format, time=None)
+    keys = pa.array(["EU", "NA", "NULL", None])
+    for array in (keys, keys.dictionary_encode(), keys.cast(pa.string_view())):
+        assert table.find_rows([array]).tolist() == [1, 0, -1, -1]
