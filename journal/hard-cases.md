@@ -12,6 +12,8 @@ $0.120 for 32 rounds. The wide one has 300 workers, and takes 39 s and $0.70 for
 | The recorded speeds | 1.20, 1.29, 1.31, 1.26, 1.33 | 1.33 | 1.26, 1.29, 1.39, 1.24, 1.30 | **1.39** | 1.35 |
 | Every worker dies within 300 s | 2.93, 3.51, 2.39, 2.62, 3.52 | **3.52** | 2.56, 3.26, 2.14, 2.33, 2.97 | **3.26** | 1.6 |
 | An unreported quota one below the fleet | 1.75, 1.76, 1.74, 1.75, 1.75 | 1.76 | 1.37, 1.38, 1.36, 1.37, 1.37 | **1.38** | 1.8 and 1.15 |
+| Every worker dies within 900 s, of 300 | 1.39, 1.58, 1.99, 2.48, 2.01 | **2.48** | 1.26, 1.32, 1.97, 2.10, 1.64 | **2.10** | 1.6 |
+| One worker at half speed, of 300 | 1.19, 1.18, 1.17, 1.17, 1.16 | **1.19** | 1.12, 1.12, 1.12, 1.11, 1.11 | **1.12** | 1.08 |
 | One worker at half speed | 1.07 in all | 1.07 | 1.07 in all | 1.07 | 1.08 |
 | 5% of the requests are 1 s late | 1.19, 1.18, 1.19, 1.19, 1.19 | 1.19 | 1.16, 1.15, 1.16, 1.16, 1.16 | 1.16 | 1.2 |
 
@@ -22,6 +24,23 @@ $0.120 for 32 rounds. The wide one has 300 workers, and takes 39 s and $0.70 for
 
 Bold figures miss their target. **The multiples are not comparable with the baseline's,** whose fleet had 36 workers, slices of half the size and longer rounds. The simulation has also changed: a
 worker's memory budget now follows from the simulated slices, and the first checkpoint omits the initial rows, as real ones do.
+
+Ten rounds are too few for a spare, so the wide fleet keeps its slow worker. They also flatter its deaths, because a replacement repeats few merges.
+On even hosts without faults, the warm-ups and the records of speeds add 2% to the bill (`benchmarks.real_speeds.worker_policies`, one seed).
+
+### On real processes
+
+Measured once each with `python -m benchmarks.real_speeds.emulated DIRECTORY --shard-count 6 --memory-mb 576 --parameter-count 16000000 --copy-count 30 --round-count 32 --seeds 0 1
+--cases even recorded-speeds deaths quota`, on two cores of a busy machine. All runs had one digest. This job's slices are small, and its workers get more CPU with more memory, so every case is milder than at full size.
+
+| Case | Seconds until the last version, by seed | Multiple | Bill, $ | What happened |
+| --- | --- | --- | --- | --- |
+| Even | 66, 58 | | 0.0114, 0.0112 | |
+| The recorded speeds | 75, 64 | 1.13, 1.09 | 0.0120, 0.0114 | One spare, and none |
+| Every worker dies within 300 s | 84, 56 | 1.28, 0.96 | 0.0125, 0.0107 | Two deaths, and none |
+| A quota of 5 | 88, 80 | 1.33, 1.37 | 0.0126, 0.0121 | 3 workers of 1,280 MB from the 17th second |
+
+In four of these runs, among them both even ones, a worker of 576 MB ran out of memory in the evaluation. Their bills include the launch of a larger fleet.
 
 ## Each change's gain
 

@@ -85,6 +85,24 @@ its probe and lost to 18 ms.
 The first runs of the choice forwarded nothing, although the simulation did. Over plain HTTP, a client takes the majority of several listings, and the
 majority of a single one was empty.
 
+## At full size
+
+Measured once at commit ab6a192d, with 32 workers and 74 rounds on other machines and streams than before. The earlier run is that at bf1ee921.
+
+| | Earlier | With the race |
+| --- | --- | --- |
+| Spares; those that then trained within 1.15 times the median | 4; 2 | 10; 8 |
+| The slowest training of a round, over the median | 1.71 | 1.56 |
+| The tail's share of the rounds | 30% | 28% |
+| The same if every upload had taken the median time (computed) | 31% | 25% |
+| The two indices that were last most often | 48 of 70 rounds | 27 of 74 |
+
+**The targets of 20% and 1.25 are missed.** All workers started on probed hosts. The probes took 8 to 33 ms, and among the chosen ones they still had a correlation of 0.42 with the training times
+of the rounds 2 to 9. But ten hosts became 1.4 to 2.3 times as slow during the run, and each then delayed 2 to 4 rounds until its request and 4 to 9 until its spare served. Two machines of the store lost about 70% of their time
+to other tenants, and uploads to their buckets took 0.7 and 0.9 s instead of 0.4 s.
+
+The next design to try lets the second fastest candidate train the shard while the spare repeats the merges, so that the slow worker only merges. That would save about 15 s, for a tail of about 21% with even uploads (projected).
+
 ## What is missing
 
 - A job with one fleet has no warm-ups, and so no choice.

@@ -24,6 +24,8 @@ SLOW_RATIO = 1.25
 """A worker within this multiple of the fleet's median accumulates no delay."""
 SWITCH_SECONDS = 2.0
 """The delay that justifies a spare. It covers the switch, and the risk of another slow host."""
+SAVED_FRACTION = 0.5
+"""Of the delay to come. A slow host often recovers by itself, and the spare's may slow down."""
 MAX_DELAY = "maximum delay"
 """An entry of `Durations`. It doubles with each spare that is slow too, as the rows may be the
 cause."""
@@ -83,7 +85,8 @@ class SpeedMonitor:
         if self._peer_seconds is None or self.is_slow.is_set():
             return
         delay_seconds = self._sum_delay(max_seconds)
-        if min(delay_seconds, remaining_count * self._compute_delay(work) / 2) > max_seconds:
+        saved_seconds = SAVED_FRACTION * remaining_count * self._compute_delay(work)
+        if min(delay_seconds, saved_seconds) > max_seconds:
             self._durations.replace_samples(MAX_DELAY, 2 * max_seconds)
             ratio = _sum_seconds(work) / self._estimate_peer_seconds(work)
             self._timeline.record_decision(
