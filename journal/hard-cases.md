@@ -4,7 +4,7 @@
 
 ## The cases
 
-Simulated with `python -m benchmarks.hard_cases`, five seeds each. The planned fleet is that for a deadline of 360 s: 20 workers of 1,920 MB with slices of 361 MB, which take 113 s and
+Simulated with `python -m benchmarks.hard_cases` at commit ab6a192d, five seeds each. The planned fleet is that for a deadline of 360 s: 20 workers of 1,920 MB with slices of 361 MB, which take 113 s and
 $0.120 for 32 rounds. The wide one has 300 workers, and takes 39 s and $0.70 for 10 rounds. Every run had the fault-free digest.
 
 | Case | Time by seed | Worst | Bill by seed | Worst | Target |

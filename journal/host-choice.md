@@ -87,21 +87,25 @@ majority of a single one was empty.
 
 ## At full size
 
-Measured once at commit ab6a192d, with 32 workers and 74 rounds on other machines and streams than before. The earlier run is that at bf1ee921.
+Two runs at about commit ab6a192d had other machines and streams than the one at bf1ee921 (measured once each). [The runs' file](sampled-full-size-runs.md) has the machines' steal time.
 
-| | Earlier | With the race |
-| --- | --- | --- |
-| Spares; those that then trained within 1.15 times the median | 4; 2 | 10; 8 |
-| The slowest training of a round, over the median | 1.71 | 1.56 |
-| The tail's share of the rounds | 30% | 28% |
-| The same if every upload had taken the median time (computed) | 31% | 25% |
-| The two indices that were last most often | 48 of 70 rounds | 27 of 74 |
+| | At bf1ee921: 28 workers | The race: 32 workers | The race: 24 workers, quieter stores |
+| --- | --- | --- | --- |
+| Spares; those that then trained within 1.15 times the median | 4; 2 | 10; 8 | 3; 2 |
+| The slowest training of a round, over the median | 1.71 | 1.56 | 1.49 |
+| The tail's share of the rounds | 30% | 28% | 19% |
+| The same if every upload had taken the median time (computed) | 31% | 25% | 19% |
+| The tail's share of the whole run, with the join | 29% | 29% | 25% |
 
-**The targets of 20% and 1.25 are missed.** All workers started on probed hosts. The probes took 8 to 33 ms, and among the chosen ones they still had a correlation of 0.42 with the training times
-of the rounds 2 to 9. But ten hosts became 1.4 to 2.3 times as slow during the run, and each then delayed 2 to 4 rounds until its request and 4 to 9 until its spare served. Two machines of the store lost about 70% of their time
-to other tenants, and uploads to their buckets took 0.7 and 0.9 s instead of 0.4 s.
+**The targets of 20% for the whole run and of 1.25 are missed.** What stands in the way:
 
-The next design to try lets the second fastest candidate train the shard while the spare repeats the merges, so that the slow worker only merges. That would save about 15 s, for a tail of about 21% with even uploads (projected).
+- **Hosts turn slow during the run.** All workers started on probed hosts, whose probes took 8 to 33 ms. But the fastest probe of the last run was that of its slowest worker ten rounds later. Each such
+  host delayed 2 to 4 rounds until its request, and 4 to 9 until its spare served. Among the chosen hosts, the probe had a correlation of only 0.42 and 0.08 with the training times of the rounds 2 to 9.
+- **Candidates get the rejected environments,** so the best of them is about 1.1 times as slow as the median worker. Such hosts are often last without deserving a spare.
+- **The join has no choice of hosts.** In the last run, its keys alone had 28 s of tail, and all rounds 48 s.
+- With 32 workers, two machines of the store lost about 70% of their time to other tenants, and uploads to their buckets took 0.7 and 0.9 s instead of 0.4 s.
+
+The next design to try lets the second fastest candidate train the shard while the spare repeats the merges, so that the slow worker only merges. That would have saved about 15 s with 32 workers (projected).
 
 ## What is missing
 
