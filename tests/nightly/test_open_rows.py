@@ -240,18 +240,19 @@ def test_delay_of_a_new_ad_is_not_learned_as_its_rate():
     np.testing.assert_allclose(measure_calibrations(rows[is_new]), 1, atol=0.15)
 
 
-@pytest.mark.parametrize("change", ["upgrade", "window"])
-def test_chain_without_valid_delay_counts_trains_no_open_row(change, monkeypatch):
-    """After either change, no selected row is closed."""
+@pytest.mark.parametrize("change", ["upgrade", "range", "window"])
+def test_chain_without_closed_rows_trains_no_open_row(change, monkeypatch):
+    """After each change, no selected row is closed."""
     rows = generate_changing_rows(100_000, 13, 99)
     platform = ToyPlatform()
+    calibrations = []
     for day in (11, 12, 13):
         write_streams(rows, day, upload_hours=0)
         job = create_job(day) | {"registry": {}}
         with monkeypatch.context() as patch:
             if change == "window" and day > 11:
                 job["data"]["events"]["converted"]["window_seconds"] = [0, 14 * 86_400]
-            elif change == "upgrade" and day > 11:
+            elif day > 11:
                 job["data"]["train_range"] = ["{date-3}", "{date-1}"]
             elif change == "upgrade":
                 patch.setattr(
@@ -259,4 +260,8 @@ def test_chain_without_valid_delay_counts_trains_no_open_row(change, monkeypatch
                 )
             result = scatterfit.train(job, "model", platform=platform)
         assert result.promotion.is_promoted, result.promotion.failures
-        np.testing.assert_allclose(measure_calibrations(rows), 1, atol=0.1)
+        calibrations.append(measure_calibrations(rows))
+        assert result.labels["converted"].has_open_metrics == (
+            change == "range" or (change, day) == ("window", 11)
+        )
+    np.testing.assert_allclose(calibrations, [calibrations[0]] * 3, rtol=0.02)

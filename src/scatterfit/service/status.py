@@ -178,7 +178,8 @@ def summarize_history(
 def note_miscalibration(result: RunResult) -> None:
     """Log each label whose predictions are far from the holdout's rate."""
     for name, label in (result.labels or {}).items():
-        calibration = label.metrics.calibration
+        # Events that have not arrived yet raise the calibration of open rows.
+        calibration = None if label.has_open_metrics else label.metrics.calibration
         if calibration and max(calibration, 1 / calibration) > MAX_SILENT_CALIBRATION_FACTOR:
             log_note(
                 f"the mean prediction of {name!r} is {calibration:.3g} times the holdout's rate. "

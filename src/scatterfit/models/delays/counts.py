@@ -68,6 +68,11 @@ class DelayEstimator:
         self._step_counts = self.values[:STEP_COUNT]
         self._model = HazardModel(shape, self.values[STEP_COUNT:])
 
+    @property
+    def is_identified(self) -> bool:
+        """Whether enough rows have closed for the shares to be more than a prior."""
+        return self._model.is_identified
+
     def count_rows(self, batch: RowBatch) -> None:
         """Add the trials of one head's rows whose bins end within their intervals."""
         assert batch.label_intervals is not None
@@ -81,7 +86,7 @@ class DelayEstimator:
         self._step_counts += np.bincount(delay_steps[events.any(axis=1), 0], minlength=STEP_COUNT)
         self._model.add_trials(batch.hashes[rows], trials, events)
 
-    def discount_rows(self, batch: RowBatch) -> Floats:
+    def discount_rows(self, batch: RowBatch, trains_open_rows: bool) -> Floats:
         """Return a factor on the weight of each row, which is low if its share is uncertain.
 
         The open rows of a new advertiser do not tell slow conversions from rare ones. Until some
@@ -96,7 +101,7 @@ class DelayEstimator:
         ratios = sum_rows(is_later * hazards * hazards / (1 - hazards) * variances)
         ratios /= TOLERATED_VARIANCE
         factors = np.ones(batch.row_count, np.float32)
-        factors[rows] = self._model.is_identified / (1 + ratios * ratios * ratios)
+        factors[rows] = (trains_open_rows and self.is_identified) / (1 + ratios * ratios * ratios)
         return factors
 
     def compute_exposures(self, batch: RowBatch) -> Exposures:

@@ -23,12 +23,14 @@ PROBE_OFFSET = 0.25
 
 
 def split_open_rows(
-    logits: Floats, rows: RowBatch, exposures: Exposures
+    logits: Floats, rows: RowBatch, exposures: Exposures, scores_open_rows: bool
 ) -> Iterator[tuple[Floats, RowBatch]]:
     """Yield the closed rows of one head with their `logits`, and the open ones as further heads."""
     is_open = ~exposures.is_closed
     if not is_open.all():
         yield logits[~is_open], select_rows(rows, ~is_open)
+    if not scores_open_rows:
+        return
     shares = exposures.start_shares[is_open], exposures.end_shares[is_open]
     open_rows = replace(select_rows(rows, is_open), labels=exposures.labels[is_open])
     for index, offset in zip(_list_indices(rows.label_index), (0.0, PROBE_OFFSET), strict=True):

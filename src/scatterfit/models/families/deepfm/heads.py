@@ -53,6 +53,9 @@ class HeadSpec:
     """That of this head's closed rows."""
     delay_exchange: DelayExchange | None = None
     """Only for a delayed label."""
+    has_closed_rows: bool = True
+    """A chain whose range ends before any window would never correct its delays, so it trains no
+    open row."""
 
 
 class Head:
@@ -96,7 +99,7 @@ class HeadTask:
             batch = select_rows(batch, mark_trained_intervals(batch.label_intervals[:, 0]))
             if self._plan.dense_step_size:  # Later epochs would count each delay again.
                 self._delays.count_rows(batch)
-            factors = self._delays.discount_rows(batch)
+            factors = self._delays.discount_rows(batch, self._head.spec.has_closed_rows)
             weights = factors if batch.weights is None else factors * batch.weights
             batch = select_rows(replace(batch, weights=weights), factors >= MIN_WEIGHT_FACTOR)
             exposures = self._delays.compute_exposures(batch)

@@ -112,7 +112,8 @@ class DeepFmLearner:
         def score_rows(rows: RowBatch) -> Iterator[tuple[Floats, RowBatch]]:
             logits = self.compute_logits(rows)
             if (delays := estimators[rows.label_index]) and rows.label_intervals is not None:
-                yield from split_open_rows(logits, rows, delays.compute_exposures(rows))
+                exposures = delays.compute_exposures(rows)
+                yield from split_open_rows(logits, rows, exposures, delays.is_identified)
             else:
                 yield logits, rows
 

@@ -93,6 +93,7 @@ def create_deepfm_model(
                 *dense_exchanges,
                 rows,
                 delay_exchange if index in summary.delayed_indices else None,
+                has_closed_rows=not summary.heads or summary.heads[index].row_fraction > 0,
             )
         )
     spec = DeepFmSpec(
