@@ -5,7 +5,7 @@
 In [two full-size runs](sampled-full-size-runs.md#a-second-set-of-machines), the [join in phases](join-cost.md) took 121 and 133 s and cost $0.31 and $0.23.
 Its floor is $0.086, and the aim was 60 s and $0.13. Dollars are list prices, and every worker has 1,024 MB.
 
-**The aim is missed.** With the recorded host speeds, the join now simulates at 55 s and $0.175, or 75 s and $0.151, or 119 s and $0.137.
+**The aim is missed.** With the recorded host speeds, the join now simulates at 57 s and $0.175, or 75 s and $0.151, or 119 s and $0.137.
 
 ## Where the seconds and dollars went
 
@@ -49,7 +49,7 @@ workers, on a machine with a load of 40 to 65 on 32 cores, so CPU times vary by 
 | Batches of 140,000 instead of 60,000 rows | 249 → 188 and 209 ns of CPU per row (measured by `perf`, one and two runs) |
 | The buffers of downloads are reused | 7 ns of page faults per row (measured by `perf`) |
 | An owner downloads 128 MB during the previous one's computation | A later owner's download takes 1.3 s instead of 2.5 (measured for 200 MB). At full size that is 1.6 s each, or $0.003 on 99 workers (projected) |
-| [A successor for a slow source](#the-slowest-source) | 63 → 55 s for $0.004 more (simulated, 197 workers) |
+| [A successor for a slow source](#the-slowest-source) | 63 → 57 s for $0.003 more (simulated, 197 workers) |
 
 A worker's link allows 280 ns per row. So the CPU now has a margin of 40% on this machine, and a host that is slower by less costs nothing.
 
@@ -71,19 +71,25 @@ A worker's link allows 280 ns per row. So the CPU now has a margin of 40% on thi
 | Idle workers encode the last parts of a slow source, whose worker joins them to its own | Not built. It loses no work, and would end about 5 s after even hosts (projected). But the state of a source would have to be mergeable, in every `KeyedExchange` |
 | A worker stores all the small sources that it happened to run as one object | Not built: a task's output would have no fixed key |
 | Evictions by the core workers | These existed, but start only when the core has finished. In the real run the two repeats began after 55 s |
-| **The slow worker invokes a successor after 5.5 s, and both run** | Chosen |
+| **The slow worker invokes a successor after about 6 s, and both run** | Chosen |
 | The same, but the slow worker exits | Not built. The platform would give its warm environment to the next successor |
 
-Twelve workers store their rows per second. One whose downloads have pauses lists those, and hands over if the median is 1.45 times its own speed.
-A worker that waits for a bucket always has a download, so it repeats nothing. Simulated with the recorded speeds:
+About 24 workers store their rows per second. One whose downloads have pauses lists those, and hands over if 80% of them are 1.25 times as fast.
+A worker that waits for a bucket always has a download, so it repeats nothing.
 
-| Workers | CPU per row, ns | Without: s | $ | With: s | $ |
-| --- | --- | --- | --- | --- | --- |
-| 197 | 275 | 63, 60, 75, 56 | 0.172 | 54, 56, 57, 56 | 0.175 |
-| 197 | 405 | 69, 70, 84 | 0.193 | 58, 60, 63 | 0.198 |
-| 99 | 275 | 82, 77 | 0.152 | 76, 75 | 0.155 |
-| 66 | 275 | 96, 103 | 0.140 | 98, 94 | 0.141 |
-| 50 | 275 | 120, 118 | 0.137 | 133, 115 | 0.139 |
+**The first rule failed at full size.** It sampled from 2 to 5 s, and handed over if the median of up to 12 stored speeds was 1.45 times the worker's own. On 300 workers that
+shared 204 cores, 130 did so, which cost about $0.07 and 62 GB (measured). The sample fell into the imports and the events, where speeds ranged from 0 to over 43 MB/s, and an early worker saw only
+the fast references. No simulated fleet had been that uneven. Now the sample follows the events, a missing reference counts as slow, and only about a fifth of any fleet can be slower than 80% of it.
+
+Simulated with the recorded speeds, for each seed:
+
+| Workers | CPU per row, ns | No successors: s | $ | The first rule: s | $ | The present rule: s | $ |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 197 | 275 | 63, 60, 75, 56 | 0.172 | 54, 56, 57, 56 | 0.175 | 53, 58, 61, 57 | 0.175 |
+| 197 | 405 | 69, 70, 84 | 0.193 | 58, 60, 63 | 0.198 | 60, 64, 64 | 0.197 |
+| 99 | 275 | 82, 77 | 0.152 | 76, 75 | 0.155 | | |
+| 66 | 275 | 96, 103 | 0.140 | 98, 94 | 0.141 | | |
+| 50 | 275 | 120, 118 | 0.137 | 133, 115 | 0.139 | | |
 
 With three or more sources, thieves gain as much, so such a worker does not check. What remains of the tail is mostly uploads, which the recorded hosts slow
 by up to three times. With one input bucket of 100 MB/s, the join takes 152 s and $0.218, of which that bucket needs 120 s.
@@ -94,7 +100,7 @@ Simulated with 275 ns per row, which is 1.4 times this machine's. The recorded s
 
 | Workers | Even hosts, before | Even hosts | Recorded speeds, before | Recorded speeds | The planner |
 | --- | --- | --- | --- | --- | --- |
-| 197 | 42 s, $0.175 | 37 s, $0.157 | 59 to 78 s, $0.189 | 52 to 56 s, $0.175 | 62 s, $0.188 |
+| 197 | 42 s, $0.175 | 37 s, $0.157 | 59 to 78 s, $0.189 | 53 to 61 s, $0.175 | 62 s, $0.188 |
 | 99 | 65 s, $0.155 | 55 s, $0.137 | 87 to 93 s, $0.167 | 74 to 77 s, $0.151 | 86 s, $0.158 |
 | 66 | | 74 s, $0.128 | | 94 to 107 s, $0.140 | 107 s, $0.148 |
 | 50 | | 93 s, $0.126 | | 116 to 122 s, $0.137 | 126 s, $0.143 |
