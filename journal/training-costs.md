@@ -72,6 +72,16 @@ Three real workers with those tasks used 1.83 CPU seconds per round before, and 
 is the time of 16 repeated merges. Without it, a death in the second half of the run costs 4 to 7 s more, and one in the first half the same. So it would pay from three to five
 deaths per run on (computed). A death cannot trigger a checkpoint, because the manifest's digests cover it.
 
+## The next full-size run
+
+Commit ab6a192d had these changes, but it trained on 2.55 billion rows instead of 1.54, on 32 shards, because a bug had left its input without a model of the rates. Its
+rounds are therefore not comparable: a task took 1.67 s for 1.08M rows. The last checkpoint took 1.2 s. The run showed two faults of this design (measured):
+
+- **The batched uploads of set-aside rows delayed the evaluation by 7 s.** Ten workers handed over to spares without storing their last rows, and six successors read those inputs
+  again. The rule had covered only the end of a lifetime. A worker now stores every task's rows once it has started a successor. A death still costs that time.
+- **A switch to a spare delayed its round by about 1.4 s.** For 0.45 s of that, the spare downloaded its predecessor's last contribution, only for the requests in it. It now lists those keys
+  while it waits. It still repeats the last merge beside its first training, and faults in its first working set.
+
 ## Fewer polls do not pay
 
 A GET costs as much as 14 ms of an idle worker. Simulated with 28 shards of this size on recorded hosts, as means of four to six seeds. `benchmarks/experiments/fewer_polls.patch`
@@ -87,7 +97,7 @@ has the variants, on dd61bd5c.
 | Sleep until shortly before the last input usually appears | 3.98 | 98 | 0.302 |
 | The first and the last two | 3.96 | 96 | 0.299 |
 
-**Wrong guess:** that a slow host is predictable enough to sleep through. Its lateness varies by about as much as it is. Of the 100 GETs, 56 read sections, 11 logs, and about 24 are polls.
+**Wrong guess:** that the last input is predictable enough to sleep until then. Of the 100 GETs, 56 read sections, 11 logs, and about 24 are polls.
 That is 1.11 GETs per section on even hosts, and 1.6 on recorded ones, against an aim of 1.3. Only even hosts remove the polls.
 
 ## What stands in the way
@@ -97,7 +107,7 @@ One `perf` profile of three real workers, in ms per round. The rooflines are tho
 | Part | Measured | Roofline | What remains |
 | --- | --- | --- | --- |
 | The training kernel | 530 | 250 | See [its parts](deepfm-kernel.md#the-parts) |
-| The reader, 2.5M raw rows | About 490, and 340 alone | 90 | About 250 passes of NumPy over all rows in eight layers. No line has over 4% |
+| The reader, 2.5M raw rows | About 490, and 340 alone | 90 | Many passes of NumPy over all rows, in eight layers. No line has over 5% |
 | Listing keys and looking them up | 85 | 25 | 17M hashes twice. Eight of 20 fields miss the L2 cache |
 | Restoring and encoding | About 110 | 5 | Quantizing and entropy coding 37, fractions 13, restoring 8, and Python |
 | Merging and gathering | 210, and 110 alone | 29 | The rule 30, narrow rows 19, reading rows 18, entropy decoding 18, and Python |
@@ -113,4 +123,4 @@ In a worker, the Python and NumPy around the kernels take about 1.6 times as lon
 | Adding decoded entries in vectors, also in partial tiles and with rounding | No difference: it waits for memory |
 | Whole row groups as batches | The reader takes 8% less time alone. But the hashes of a batch then exceed the size that the heap retains |
 | Receiving sections in chunks of 1 MB instead of 64 kB | 8 ms less, but a slow link would report no progress |
-| A second vCPU | Not run. With 3,008 MB a second costs 70% more, and even the last worker's round would fall by at most 40% (computed) |
+| A second vCPU | Not run. With 3,008 MB a second costs 70% more, and it could take over only the decoding and the HTTP, about 40% of the CPU time |
