@@ -5,7 +5,8 @@
 In [two full-size runs](sampled-full-size-runs.md#a-second-set-of-machines), the [join in phases](join-cost.md) took 121 and 133 s and cost $0.31 and $0.23.
 Its floor is $0.086, and the aim was 60 s and $0.13. Dollars are list prices, and every worker has 1,024 MB.
 
-**The aim is missed.** With the recorded host speeds, the join now simulates at 57 s and $0.175, or 75 s and $0.151, or 119 s and $0.137.
+**The aim is missed.** With the recorded host speeds, the join now simulates at 57 s and $0.175, or 77 s and $0.148, or 119 s and $0.137.
+Its best [full-size run](#at-full-size) since took 122 s and $0.23, of which about 60 s were the delay of a few slow machines.
 
 ## Where the seconds and dollars went
 
@@ -87,11 +88,11 @@ Simulated with the recorded speeds, for each seed:
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 197 | 275 | 63, 60, 75, 56 | 0.172 | 54, 56, 57, 56 | 0.175 | 53, 58, 61, 57 | 0.175 |
 | 197 | 405 | 69, 70, 84 | 0.193 | 58, 60, 63 | 0.198 | 60, 64, 64 | 0.197 |
-| 99 | 275 | 82, 77 | 0.152 | 76, 75 | 0.155 | | |
+| 99 | 275 | 77, 76, 80, 74 | 0.148 | 77, 74 | 0.151 | 77, 74, 79, 68 | 0.151 |
 | 66 | 275 | 96, 103 | 0.140 | 98, 94 | 0.141 | | |
 | 50 | 275 | 120, 118 | 0.137 | 133, 115 | 0.139 | | |
 
-With three or more sources, thieves gain as much, so such a worker does not check. What remains of the tail is mostly uploads, which the recorded hosts slow
+With two or more sources, thieves gain about as much, so such a worker does not check. **No full-size run has shown a gain from successors yet.** What remains of the simulated tail is mostly uploads, which the recorded hosts slow
 by up to three times. With one input bucket of 100 MB/s, the join takes 152 s and $0.218, of which that bucket needs 120 s.
 
 ## The result
@@ -101,14 +102,40 @@ Simulated with 275 ns per row, which is 1.4 times this machine's. The recorded s
 | Workers | Even hosts, before | Even hosts | Recorded speeds, before | Recorded speeds | The planner |
 | --- | --- | --- | --- | --- | --- |
 | 197 | 42 s, $0.175 | 37 s, $0.157 | 59 to 78 s, $0.189 | 53 to 61 s, $0.175 | 62 s, $0.188 |
-| 99 | 65 s, $0.155 | 55 s, $0.137 | 87 to 93 s, $0.167 | 74 to 77 s, $0.151 | 86 s, $0.158 |
+| 99 | 65 s, $0.155 | 55 s, $0.137 | 87 to 93 s, $0.167 | 74 to 80 s, $0.148 | 86 s, $0.158 |
 | 66 | | 74 s, $0.128 | | 94 to 107 s, $0.140 | 107 s, $0.148 |
 | 50 | | 93 s, $0.126 | | 116 to 122 s, $0.137 | 126 s, $0.143 |
 
 The planner had predicted 71 s and $0.173 for the run that took 121 s and $0.31. Most of that error was the cluster's store and the prefetch. It also omitted the usage
 snapshots, and gave an owner 40 ns per record, where the run had 76. It now delays only the part of a task that a slow host's CPU limits.
 
-At ten times the rows, it projects 13 times the bill. Tasks then need 1,769 MB, since the pairs of 1,024 MB would take relays.
+### Ten times the rows
+
+Tasks then need 1,769 MB, since those of 1,024 MB would take relays. Simulated with the recorded speeds, on 222 workers and 888 shards:
+
+| Buckets | Seconds | $ | Times the bill of 5B rows on 50 workers, which also have four tasks each |
+| --- | --- | --- | --- |
+| 8 | 242 | 1.81 | 13 |
+| 1 | 339 | 2.53 | 18 |
+
+One bucket answers 5,500 GETs a second, so the owners' 790,000 take 144 s, for which all workers are billed. The planner knows that limit. For one bucket it projects
+$1.79 in 693 s on 64 workers, or $1.88 in 449 s with relays. Neither was simulated. At 5B rows, one bucket costs $0.177 instead of $0.175.
+
+## At full size
+
+Measured once each, on new streams, with the first rule for slow sources. Other tenants took up to 70% of some store and log machines.
+
+| Workers | `keys`: half; all, s | Commit, s | Functions, $ | GETs | PUTs and listings | Bill, $ | Successors |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 300 × 1,024 MB, on 204 cores | 32; 66 | 115 | 0.345 | 206,000 | 11,800 | 0.49 | 130 |
+| 100 × 1,280 MB, with quieter stores | 38; 84 | 122 | 0.158 | 116,000 | 4,900 | 0.23 | 19 |
+
+- **A typical worker is now at its link's limit.** In the second run, the median source took 14.6 s instead of 18.2, and an owner's download 4.8 s instead of 10.3, or 2.8 s with the read-ahead. That worker
+  needed 37 s for its sources and 16 s for its owners. With the launches and the answers, an even fleet would have committed after about 62 s.
+- **The slowest sources took 30 to 54 s, also on the hosts of thieves that had needed 14 s for their own.** So their logs were on slow machines, which no repeat avoids. That tail took 47 s.
+- The last owners were on hosts that needed 9 s instead of 3.4 to compute, and added 14 s.
+- In the first run, every owner needed two overloaded store machines, and took 18.6 s instead of 3.1 for its download.
+- The answers and the commit took 8 s instead of 10 to 12. No phase downloaded logs that it did not use.
 
 ## Failures and wrong guesses
 

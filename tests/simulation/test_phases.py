@@ -134,14 +134,13 @@ LONG_SOURCES = Workload(byte_scale=4096, input_bytes=900e6, chunk_bytes=8e6, par
 
 
 @pytest.mark.parametrize("index", [0, 1, 12])
-@pytest.mark.parametrize("shard_count", [16, 32])
-def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index, shard_count):
-    changes = {"workload": LONG_SOURCES, "exchange_shard_count": shard_count}
+def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index):
+    changes = {"workload": LONG_SOURCES}
     fault = Fault("slow_cpu", f"0/{index}/claim-0.json", speed_factor=0.3)
     even, uneven = (simulate_and_check(SCENARIO, *faults, **changes) for faults in ([], [fault]))
     assert count_source_attempts(even) == WIDE_FLEET[0] == count_source_attempts(uneven) - 1
     assert list_launches(uneven) == LAUNCHES
-    # The slow worker would need over 20 s more for each of its sources.
+    # The slow worker would need over 20 s more.
     assert get_write_time(uneven, "control/0001") < get_write_time(even, "control/0001") + 12
 
 

@@ -28,7 +28,6 @@ from scatterfit.worker.rounds.large_tasks import (
     TASK_MEMORY_FACTOR,
     get_max_task_size,
 )
-from scatterfit.worker.rounds.slow_sources import MAX_CHECKED_SHARD_COUNT
 
 MIN_TASK_SIZE_LIMIT = 32 << 20
 """What a worker without any free memory gets, so that the planner can report its shortage."""
@@ -207,7 +206,7 @@ def predict_phases(
     mean_fleet = _MeanFleetModel(environment, limits, grid)
     slowdown = _estimate_slowest_host(environment, limits.worker_count)
     slow_fleet = _MeanFleetModel(environment, limits, grid, slowdown)
-    has_successors = stage.has_phases and fleet.worker_shard_count <= MAX_CHECKED_SHARD_COUNT
+    has_successors = stage.has_phases and fleet.worker_shard_count == 1
     steps: list[Step] = []
     unbilled_seconds = 0.0
     next_fleets = [*[fleet] * (len(phases) - 1), last_fleet]

@@ -154,8 +154,7 @@ class KeyedExchangeRound(Round):
 
     def _start_stealing(self, step: Step, function: TaskFunction) -> None:
         """Help other workers with a long step, once this worker has finished its own tasks."""
-        is_long = step in (Step.KEYS, Step.REPLIES)
-        if is_long and step not in self._stealing and not self._speed_check.is_replaced():
+        if step in (Step.KEYS, Step.REPLIES) and step not in self._stealing:
             self._stealing[step] = self._scope.start(self._stealer.steal_tasks(step, function))
 
     async def _scatter_keys(self, task: Task) -> None:
@@ -180,7 +179,7 @@ class KeyedExchangeRound(Round):
                 await self._operations.write_shard_output(task, sections, Statistics())
 
         async with self._large_tasks.admit_source():
-            if not (self._speed_check.is_replaced() or await self._stealer.is_stored(task)):
+            if not await self._stealer.is_stored(task):
                 self._large_tasks.free_unused_memory()
                 await self._stealer.run_until_stored(task, write_keys())
 

@@ -31,8 +31,6 @@ SLOW_RATIO = 1.25
 their median would replace almost half of a fleet whose hosts are all overloaded."""
 MAX_DOWNLOADING_FRACTION = 0.9
 """A worker that always has a pending download is limited by its link or by a bucket."""
-MAX_CHECKED_SHARD_COUNT = 2
-"""Of a worker. If it has more, thieves relieve it as soon as a successor would."""
 
 
 class SpeedCheck:
@@ -46,11 +44,9 @@ class SpeedCheck:
         self._rows = rows
         self._start_size = START_SIZE_FRACTION * task_size
         is_launched = not (worker.invocation.elapsed_seconds or worker.supervisor.control.phase)
-        has_few_shards = (
-            len(worker.get_shards(worker.claim_manager.own_index)) <= MAX_CHECKED_SHARD_COUNT
-        )
-        self._is_due = worker.stage.spec.has_phases and is_launched and has_few_shards
-        self._has_successor = False
+        # If a worker has several sources, thieves relieve it about as soon as a successor would.
+        has_one_shard = len(worker.get_shards(worker.claim_manager.own_index)) == 1
+        self._is_due = worker.stage.spec.has_phases and is_launched and has_one_shard
 
     @contextmanager
     def watch_source(self) -> Iterator[None]:
@@ -60,10 +56,6 @@ class SpeedCheck:
                 self._is_due = False
                 stack.callback(self._scope.start(self._hand_over_if_slow()).cancel)
             yield
-
-    def is_replaced(self) -> bool:
-        """Return whether the successor has claimed the index, and so owes all further tasks."""
-        return self._has_successor and not self._worker.claim_manager.list_current_indices()
 
     async def _hand_over_if_slow(self) -> None:
         worker = self._worker
@@ -91,7 +83,6 @@ class SpeedCheck:
                     f"rows, and {faster_count} of {len(reference_indices)} others over "
                     f"{SLOW_RATIO} times as much"
                 )
-                self._has_successor = True
                 worker.scope.start(worker.claim_manager.hand_over(has_progressed=True))
 
     async def _measure_speed(self) -> tuple[float, float]:
