@@ -59,6 +59,11 @@ def generate_requests(directory, names, table_workload):
     return rows
 
 
+def create_short_inputs(table):
+    """Only `item_id` differs between the rows, so each other tensor has one value."""
+    return create_inputs(table.select(["item_id"])) + create_inputs(table[:1].drop(["item_id"]))
+
+
 def encode_request(inputs):
     body, header_length = triton.InferenceServerClient.generate_request_body(inputs)
     lines = [
@@ -78,25 +83,26 @@ def send_request(connection, reader, request):
     reader.read(int(headers[b"content-length"]))
 
 
+def measure_form(address, inputs, expected):
+    with triton.InferenceServerClient(address) as client:
+        results = [client.infer("model", i).as_numpy("prediction_clicked") for i in inputs]
+        assert np.array_equal(np.concatenate(results), expected[:, 0])
+        yield f"Triton's client {format_latency(partial(client.infer, 'model'), inputs)};"
+    with socket.create_connection(tuple(address.split(":"))) as connection:
+        send = partial(send_request, connection, connection.makefile("rb"))
+        yield f"encoded {format_latency(send, list(map(encode_request, inputs)))}"
+
+
 def measure_server(directory, lookups, requests, expected):
     command = [sys.executable, "-m", "scatterfit", "serve", directory / "model", "--port=0"]
     command += [f"--lookup={name}={path}" for name, path in lookups.items()]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as server:
         try:
             address = server.stdout.readline().strip().removeprefix("http://")
-            with triton.InferenceServerClient(address) as client:
-                inputs = list(map(create_inputs, requests))
-                results = [client.infer("model", i).as_numpy("prediction_clicked") for i in inputs]
-                assert np.array_equal(np.concatenate(results), expected[:, 0])
+            for form, create in (("shared", create_short_inputs), ("repeated", create_inputs)):
                 print(
-                    "serve, Triton's client:",
-                    format_latency(partial(client.infer, "model"), inputs),
-                )
-            with socket.create_connection(tuple(address.split(":"))) as connection:
-                send = partial(send_request, connection, connection.makefile("rb"))
-                print(
-                    "serve, encoded requests:",
-                    format_latency(send, list(map(encode_request, inputs))),
+                    f"serve, {form} context:",
+                    *measure_form(address, list(map(create, requests)), expected),
                 )
         finally:
             server.terminate()

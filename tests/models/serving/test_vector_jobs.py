@@ -134,6 +134,18 @@ def test_every_form_of_the_rows_and_the_documented_scorer_agree(model_type):
         np.testing.assert_allclose(run_documented_scorer("model", rows, index), column, rtol=1e-5)
 
 
+def test_large_lists_of_float32_predict_like_other_lists():
+    model = train_model({"type": "fm"})
+    vectors = [[1.0] * LENGTH, None, [], [2.5] * LENGTH, [np.nan] + [3.0] * (LENGTH - 1), [1.0]]
+    columns = {"item": range(6), "segment": [0] * 6, "embedding": vectors}
+    table = pa.table(columns)
+    rows = table.set_column(2, "embedding", table["embedding"].cast(pa.large_list(pa.float32())))
+    for part in (slice(0, 4), slice(1, 3), slice(2, 5)):
+        np.testing.assert_array_equal(model.predict(rows[part]), model.predict(table[part]))
+    with pytest.raises(InvalidInputError, match="embedding"):
+        model.predict(rows)
+
+
 def test_table_shards_predict_the_same_bits(monkeypatch):
     rows, _ = generate_rows(50, seed=1)
     settings = {"type": "deepfm", "parameter_count": 8000}

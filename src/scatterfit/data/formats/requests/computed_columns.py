@@ -8,18 +8,23 @@ from typing import NamedTuple
 
 import numpy as np
 import pyarrow as pa
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.lookups import find_lookup, list_key_names
 from scatterfit.config.sql.program import list_input_names
 from scatterfit.core.rows import Columns
-from scatterfit.data.arrow.columns import ColumnTypeError
+from scatterfit.data.arrow.columns import ColumnTypeError, view_numbers
 from scatterfit.data.arrow.entry_hashes import EntryCache
 from scatterfit.data.arrow.row_hashing import HashingContext
 from scatterfit.data.arrow.vectors import parse_vectors
 from scatterfit.data.formats.frames.conversion import TABLE_NAME
 from scatterfit.data.schema import ColumnPath, list_job_steps, list_lookup_columns
-from scatterfit.kernels.arrays import Floats
+from scatterfit.kernels.arrays import Floats, view_read_only
+from scatterfit.kernels.decorators import kernel
+
+_STORED_TYPE = pa.large_list(pa.float32())
+"""That of a table's vectors, for which `parse_vectors` would take a tenth of a request's time."""
 
 
 class ComputedColumns(NamedTuple):
@@ -94,6 +99,11 @@ class ColumnComputer:
 
 
 def _convert_vectors(array: pa.Array, length: int) -> Floats:
+    if len(array) and array.type == _STORED_TYPE and not (elements := array.flatten()).null_count:
+        offsets = np.frombuffer(array.buffers()[1], np.int64, len(array) + 1, 8 * array.offset)
+        matrix = np.empty((len(array), length), np.float32)
+        if _copy_vectors(view_read_only(offsets), view_read_only(view_numbers(elements)), matrix):
+            return matrix
     try:
         matrix, is_valid = parse_vectors(array).create_matrix(length)
     except ColumnTypeError as error:
@@ -101,6 +111,23 @@ def _convert_vectors(array: pa.Array, length: int) -> Floats:
     if not is_valid.all():
         raise ValueError(f"a vector does not have {length} finite numbers")
     return matrix
+
+
+@kernel
+def _copy_vectors(offsets: NDArray[np.int64], elements: Floats, matrix: Floats) -> bool:
+    """Return False unless each list is empty or a row of finite values, and no null has any."""
+    length = matrix.shape[1]
+    if offsets[-1] - offsets[0] != len(elements):
+        return False
+    for row in range(len(matrix)):
+        count = offsets[row + 1] - offsets[row]
+        if count and count != length:
+            return False
+        for column in range(length):
+            matrix[row, column] = elements[offsets[row] - offsets[0] + column] if count else np.nan
+            if count and not np.isfinite(matrix[row, column]):
+                return False
+    return True
 
 
 def _mark_present_vectors(matrix: Floats) -> pa.Array:
