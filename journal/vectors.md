@@ -59,5 +59,7 @@ principal components would remove the correlation. It needs an eigendecompositio
 ## Checks
 
 Logits are compared with a NumPy computation, training with that of the equivalent categorical field, and the digests for generic, AVX2 and AVX-512 code with each other.
+Without vectors, a task takes 1.01 (`deepfm`) and 1.02 (`fm`) times as long as before, as the median of five alternating pairs of
+`benchmarks.deepfm.task_time`. The pairs ranged from 0.89 to 1.39 on a busy machine, so a few percent would not show.
 No job with vectors has run on arm64. One experiment seemed to show that the scale has no effect, because all its runs shared the
 cached inspection of one file.
