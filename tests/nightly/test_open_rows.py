@@ -214,3 +214,49 @@ def test_few_closed_rows_suffice_and_none_are_refused():
     np.testing.assert_allclose(measure_calibrations(rows), 1, atol=0.2)
     with pytest.raises(InvalidInputError, match=r"closed|open"):
         scatterfit.train_reference(create_job(8, train_range=[str(START + 1.1 * DAY), "{date-1}"]))
+
+
+def test_change_within_the_open_window_neither_fails_a_night_nor_shifts_other_ads():
+    rows = generate_changing_rows(150_000, 15, 99)
+    is_changed = rows.ad % 2 == 1
+    has_fallen = is_changed & (rows.ts >= START + 9 * DAY)
+    rows["converted"] &= ~has_fallen | (rows.id % 10 == 0)
+    platform = ToyPlatform()
+    for day in range(10, 16):
+        write_streams(rows, day, upload_hours=0)
+        result = scatterfit.train(create_job(day) | {"registry": {}}, "model", platform=platform)
+        assert result.promotion, result.reason
+        assert result.promotion.is_promoted, result.promotion.failures
+    np.testing.assert_allclose(measure_calibrations(rows[~is_changed]), 1, atol=0.2)
+    assert (measure_calibrations(rows[is_changed]) < 0.25).all()
+
+
+def test_delay_of_a_new_ad_is_not_learned_as_its_rate():
+    rows = generate_changing_rows(150_000, 14, 99)
+    is_new = (rows.ad < 8) & (rows.ts >= START + 11 * DAY)
+    rows["ad"] += 100 * is_new
+    write_streams(rows, 14, upload_hours=0)
+    scatterfit.train_reference(create_job(14), "model")
+    np.testing.assert_allclose(measure_calibrations(rows[is_new]), 1, atol=0.15)
+
+
+@pytest.mark.parametrize("change", ["upgrade", "window"])
+def test_chain_without_valid_delay_counts_trains_no_open_row(change, monkeypatch):
+    """After either change, no selected row is closed."""
+    rows = generate_changing_rows(100_000, 13, 99)
+    platform = ToyPlatform()
+    for day in (11, 12, 13):
+        write_streams(rows, day, upload_hours=0)
+        job = create_job(day) | {"registry": {}}
+        with monkeypatch.context() as patch:
+            if change == "window" and day > 11:
+                job["data"]["events"]["converted"]["window_seconds"] = [0, 14 * 86_400]
+            elif change == "upgrade" and day > 11:
+                job["data"]["train_range"] = ["{date-3}", "{date-1}"]
+            elif change == "upgrade":
+                patch.setattr(
+                    "scatterfit.service.submission.joining.list_delayed_labels", lambda _: []
+                )
+            result = scatterfit.train(job, "model", platform=platform)
+        assert result.promotion.is_promoted, result.promotion.failures
+        np.testing.assert_allclose(measure_calibrations(rows), 1, atol=0.1)

@@ -3,7 +3,7 @@
 import math
 from collections import deque
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Literal
 
 import numpy as np
@@ -29,6 +29,8 @@ from scatterfit.models.network.rounds import DECAY_FRACTION, RoundPlan
 
 MIN_EARLY_DECAY = 0.2
 """A head's last rows are only estimated, so any rows after them must still be learned."""
+MIN_WEIGHT_FACTOR = 0.05
+"""Minibatches of rows that are discounted further would only shrink RMSProp's second moments."""
 MIN_MISSING_POSITIVE_COUNT = 20
 """If this many positive rows are expected before the first one, the label starts late."""
 LATE_LABEL_RATE_RATIO = 0.25
@@ -85,7 +87,7 @@ class HeadTask:
         self._exposures: deque[Exposures | None] = deque()
         self._row_count = 0
         self.totals = Statistics()
-        """Of the closed rows."""
+        """An interval counts as the part of a closed row that it is worth."""
 
     def prepare_rows(self, batch: RowBatch) -> RowBatch:
         """Return the rows for a later `train_rows`, which gets them with the table's hashes."""
@@ -94,6 +96,9 @@ class HeadTask:
             batch = select_rows(batch, mark_trained_intervals(batch.label_intervals[:, 0]))
             if self._plan.dense_step_size:  # Later epochs would count each delay again.
                 self._delays.count_rows(batch)
+            factors = self._delays.discount_rows(batch)
+            weights = factors if batch.weights is None else factors * batch.weights
+            batch = select_rows(replace(batch, weights=weights), factors >= MIN_WEIGHT_FACTOR)
             exposures = self._delays.compute_exposures(batch)
         self._exposures.append(exposures)
         return batch
