@@ -19,9 +19,6 @@ A run trains a row on an *interval* of its window, from the share `F₀` to `F�
 `p (F₁ − F₀) / (1 − p F₁)`. The likelihoods of consecutive intervals multiply to that of the whole window, so a chain trains each row once. Negative
 sampling divides those odds by its rate, as it does any others. The network and the export still predict `p`.
 
-Everything that counts or judges rows still sees only closed ones: the counts, the progressive loss, the guards, tuning, the gate and the
-intercept. That kept the change small, and a wrong `F` cannot move the model's mean. But the gate does not see lost events of the open week.
-
 Only a conditional label with events qualifies. A label column has no delays, and an unconditional label would need its own record of which
 rows a night has seen. `fm`, `linear` and PyTorch modules have one label, so they are unchanged.
 
@@ -37,17 +34,41 @@ rows a night has seen. `fm`, `linear` and PyTorch modules have one label, so the
 The join's answers have the delay of each positive row. The window has eight bins, equal in the square root of the age. An open row shows only
 short delays, so the counts are those of reverse hazards, which that truncation does not bias. A base without the array is resliced, and starts it at 0.
 
-Two simpler versions failed:
+Simpler versions failed:
 
 | Version | Case | Calibration of the slow rows; of the fast ones | Now |
 | --- | --- | --- | --- |
 | Only the delays of closed rows | A tenth of a day is closed | 0.65; 1.44 | Within 0.2 of 1 |
-| One field | The advertiser and the device multiply the delay | 0.66; 1.15 | 0.97; 1.03 |
-| One field | Either of them makes it 40 times longer | 0.27; 1.31 | 0.92; 1.05 |
+| One field | The advertiser and the device multiply the delay | 0.66; 1.15 | 1.02; 1.06 |
+| One field | Either of them makes it 40 times longer | 0.27; 1.31 | 0.98; 1.06 |
+| Linear shares within a bin | Half of the advertisers convert after exactly three days | 0.82 to 1.22 | 0.94 to 1.06, with a shared histogram of 16 steps a bin |
+| An unseen slot has the hazards of all rows | Advertisers that are three days old | 0.36; 1.94 | 0.96; 0.99 |
+| The prior stands in for missing counts | An upgraded chain selects no closed row | 0.18 for all | 0.99 |
+| A warm start keeps the counts | The window is doubled | 2.1 for the slow ones | 1.05; 1.05 |
 
 **I had guessed that an error of `F` is halved by the closed week.** It is not, because the youngest rows are trained last, and the relative error
 is largest for them. The hazards now have a factor for each of up to three fields and for their crosses. A fourth field, a list or a vector that
 changes the delay still biases the head. Training closed rows last would bound that, but it would change the order for clicks too.
+
+A new advertiser's open rows cannot tell slow conversions from rare ones. Predicting its later hazards from its earlier ones by a regression did not help (0.37 to 0.47; 1.56 to 1.59). So a
+row's weight falls with the variance of its `F`, and no open row trains before each hazard has 20 trials, or in a night without closed rows. A chain does not make up for those intervals.
+
+## Judging the head
+
+At first the progressive loss, the guards, the gate and the intercept still saw only closed rows. **That was wrong,** because the head is then a week ahead of its judges. When half of the
+advertisers' odds changed, nights failed as diverged or were refused, and the intercept pulled the unchanged advertisers to 0.64 or 1.52 for six nights.
+
+- The progressive sums now count each interval as a closed row with the weight that gives the same gradient. If they beat a constant, the guards on closed rows are skipped.
+- The intercept is still fitted to closed rows, which have the weekly cycle. But the part of its offset that every earlier closed day needs is a new level, and is dropped. Fitting
+  the intervals themselves would need exposures in the exact hourly sums and in the level history, and was not built.
+
+| Odds times | Unchanged advertisers in the first two nights that show it | In the next five |
+| --- | --- | --- |
+| 0.1 | 0.74, 0.82 | 0.99 to 1.13 |
+| 3 | 1.36, 0.99 | 0.99 to 1.03 |
+
+The first nights are the head's own transient: it learns the common level before the advertisers' differences. The intercept no longer corrects a level that late or lost events have lowered.
+The counts in the result, tuning and any closed holdout rows are unchanged.
 
 ## Late events
 
@@ -77,7 +98,7 @@ key unnecessary. The chain now stores only `Chain.trained_cutoffs`. Whether a ro
 ## Results
 
 `python -m benchmarks.open_rows DIRECTORY --row-count 25000000`: a million impressions a day, on one shard. Half of the advertisers have a mean delay of 4 hours, and the others
-of 42. These runs had one delay field, which is all that this truth has. Improvements are in millinats.
+of 42. These runs and those on late events predate the further delay fields, the discount and the new intercept. Improvements are in millinats.
 
 | Run | Conversions: closed rows only | With open rows | Calibration of fast; slow advertisers | Clicks: closed rows only | With open rows |
 | --- | --- | --- | --- | --- | --- |

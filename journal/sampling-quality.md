@@ -131,15 +131,45 @@ billion rows of `cubic`. With 5 billion rows, 70 rounds instead of 51 gain 0.17%
 A second full-size job, on 28 × 54, then kept 99.49%, just under the bar. So **the default is now `12 + 11 √K`.** [Its run](sampled-full-size-runs.md)
 had the same streams, which therefore do not test it independently.
 
+## Is there a margin to spend?
+
+I suspected that the gap between 54 and 70 rounds at full size was noise of the intercept or of the weekdays. **It is not.** Of the 0.067 millinats between
+the two runs' predictions, the best offsets by hour, country, page type or position explain at most 0.001 each, and those by category or campaign 0.004.
+The rest is spread evenly over users and items of every frequency.
+
+So I looked for a rule that learns more in a round. Each cell is the clicks' loss with the best intercept, on 24 shards. Two training seeds of the first cell differ by 0.003.
+
+| Change | `streams`, 256M, 32 rounds | `cubic`, the same | `streams`, 1B, 48 rounds |
+| --- | --- | --- | --- |
+| None | 3.954 | 2.057 | 3.274 |
+| 48 rounds | 3.802 | 1.989 | |
+| A ramp from 1/16 over 40% of the rounds | 3.912 | 2.040 | |
+| The factors' collinearity falls to a third instead of a half | 3.895 | 2.044 | |
+| It falls to a fifth | 3.884 | 2.029 | |
+| A third, and a ramp from 1/16 over 25% | 3.946 | 2.069 | 3.291 |
+| A momentum of 0.8 for the table | 3.911 | 2.118 | |
+| That, a third and the longer ramp | 3.945 | 2.117 | |
+| The table's momentum plus 0.4 times the cosine of update and velocity | 3.948 | 2.042 | |
+| The table's step scaled by that cosine | 3.916 | 2.209 | |
+| Half the dense rate | 3.904 | | 3.281 |
+| A third, with 0.7 of the dense rate (half at 1B) | 3.861 | 2.054 | 3.283 |
+| A pilot of 4% | 3.897 | | |
+| Factor rate times 0.7; 1.4 | 3.995; 3.935 | | |
+
+The gains do not add, and none that I ran at a billion rows remained, so no default changed. A lower rate is no bargain either. On 2 shards with 256M rows of `streams`, the
+rates 0.2, 0.29 and 0.45 keep 101.9%, 103.1% and 103.9%. That is more than `c` predicts, probably because the rate model cannot see which ids have high click rates. The conversion
+head's collisions in the table cost clicks 0.2%.
+
 ## What is still missed
 
-The worst of about 40 segments often misses its target, mostly for conversions, and the earlier defaults do so against their own
-other seed on 32M rows. Two causes are known, and neither is fixed:
+All 12 cases on [the quality page](../docs/quality.md#large-jobs) meet the clauses on improvement and deep gain, but only 2 also meet all four on calibration. Clicks alone meet them in 10.
+The conversions' worst segment misses in 10, although the segments' root mean square error is lower than the baseline's in 10 cases and equal in one. That clause takes the worst of about 40
+differences between two noisy models, and the earlier defaults miss it against their own other seed on 32M rows. A decay of the conversion head over 15% to 45% of the rows left that error the same.
 
-- The intercept's fit decides from 400,000 sampled rows whether the level has changed. On `segments`, one such decision moved the
-  calibration to 0.953. A sample that grows with the input would help.
-- A weekday's parameters are trained only in the rounds that contain that day, so the next day's level depends on the shards and rounds.
-  Reading each shard's block in a permuted order might remove that.
+- **The intercept's sample** now grows with the second moment of the rate model, up to four times, so that its mean has the same precision on `segments`. Its own gain was not measured, and one case there
+  still misses by the overall level.
+- **A weekday's parameters are still not learned well.** With a billion rows, the click head predicted the same for all seven. A task has the rows of one hour, so I suspect that its dense layers absorb the level
+  before the table can. The full-size runs, whose tasks also have late rows, did learn the hours. Tasks that interleave distant times might fix it, and were not built.
 
 The real data sets are too small for any of this. On Criteo, iPinYou, Frappe and MovieLens-1M, `fm` and `linear` have the log losses of
 commit 4f0fb5a4 to five digits. `deepfm` has a new kernel, and differs in both directions: its means of three seeds are 0.4677 against
