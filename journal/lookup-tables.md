@@ -53,6 +53,24 @@ The stage uploads 2.05 times what it delivers. An item's 64 bytes of floats are 
 most of the floor: a shard's 2.1 GB of uploads and downloads take about 28 s. An owner spends two thirds of a user's time on cache misses,
 one for each column. Rows of a fixed width would need only one.
 
+## The wide job on one machine
+
+Measured once each, with four emulated workers of 3,008 MB on four cores of a busy machine, and both tables exchanged. The job's counts
+equal the generator's. At 1/500, the match counts equal those of DuckDB's `ASOF JOIN`, and the digest equals that of broadcast tables.
+
+| Size | Kept rows | Peak memory (planned) | Time | The lookups |
+| --- | --- | --- | --- | --- |
+| 1/500, 4 shards | All 27.9 million | 1,171 MB (1,422) | 130 s | The bill is $0.0331, against $0.0290 with broadcast tables |
+| 1/250, 16 shards | 12.0 of 56 million | 974 MB (1,393) | 195 s | The stage takes 16 s (planned: 20), and uploads 1.43 times what it delivers |
+
+Those catalogues are small, so their rows repeat within a block. At full size most kept rows have an item of their own. The planner
+projects this for Lambda, from files with the full size's keys:
+
+| `negative_sampling_rate` | Shards | Workers of 3,008 MB | The stage | Its share of the bill | In the store |
+| --- | --- | --- | --- | --- | --- |
+| 0.2 | 453 | 151 | 225 s, $1.56 | 28% | 0.6 TB |
+| 0.5 | 1,098 | 183 | 412 s, $3.93 | 42% | 1.4 TB |
+
 ## Failures
 
 - The simulation found that `prune` deleted the answers of a running job, because they are under `rounds/`.
@@ -62,3 +80,5 @@ one for each column. Rows of a fixed width would need only one.
   0.4% of its range, and an AUC of 0.50 instead of 0.75. No sample helps `offer / item.price`, whose AUC fell from
   0.72 to 0.50. Inspection now scans a table for the keys of its samples, which restores both. The wide job's 21 GB would take the client
   minutes, so such a table keeps substitutes from evenly spaced ranges, and an expression that needs real pairs is refused.
+- The size of a table came from its first rows, and the memory of a task omitted the copies of a large message. With one shard and
+  1.2 GB of vectors, a worker needed up to 6,211 MB. It now gets several shards, and needs 2,222 MB.

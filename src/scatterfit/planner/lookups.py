@@ -64,6 +64,8 @@ VERSIONS_PER_REQUEST = 1.05
 REQUEST_MEMORY_SIZE = 48
 MERGED_REQUEST_MEMORY_SIZE = 190
 TABLE_COPY_COUNT = 2.0
+MESSAGE_COPY_COUNT = 2.5
+"""Of each message that is being encoded or decoded, which matters only with few shards."""
 REPLY_COPY_COUNT = 1.6
 
 KEY_SECONDS_PER_ROW = 30e-9
@@ -162,7 +164,8 @@ def _estimate_sizes(work: LookupWork, shard_count: int) -> _Sizes:
     answer = _sum_subsets(blocks)
     record_size = sum(table.exchange_size for table in work.tables.values()) / shard_count
     record_size += REQUEST_SIZE * replies.row_count + message_size
-    table_size = TABLE_COPY_COUNT * max(t.decoded_size for t in work.tables.values()) / shard_count
+    copy_count = TABLE_COPY_COUNT + MESSAGE_COPY_COUNT * min(1, THREAD_COUNT / shard_count)
+    table_size = copy_count * max(t.decoded_size for t in work.tables.values()) / shard_count
     request_size = REQUEST_MEMORY_SIZE * replies.row_count
     request_size += MERGED_REQUEST_MEMORY_SIZE * max(subset.row_count for subset in subsets)
     reply_size = REPLY_COPY_COUNT * max(subset.decoded_size for subset in subsets)

@@ -300,3 +300,15 @@ def test_quoted_numbers_of_a_json_table_are_strings(method):
 @pytest.mark.usefixtures("skip_inspection_of_tables")
 def test_a_numeric_expression_works_on_a_table_that_is_too_large_to_scan():
     inspect_substitutes(derived={"mixed": "key / user.serial"}, numeric=["mixed"])
+
+
+def test_the_size_of_a_large_table_is_not_that_of_its_first_rows(monkeypatch):
+    monkeypatch.setattr(creation, "SAMPLE_ROW_COUNT", 500)
+    write_user_logs(range(1000), range(1000))
+    texts = [
+        None if key < 5000 else np.random.default_rng(key).bytes(100).hex() for key in range(20_000)
+    ]
+    write_files(pa.table({"id": range(20_000), "serial": texts}), "table", "parquet", 1, 1000)
+    job = load_job(create_user_job(max_inspection_mb=0))
+    table = asyncio.run(inspect_inputs(job, None)).lookups["user"]
+    assert table.decoded_size == pytest.approx(20_000 * 44 + 15_000 * 200, rel=0.25)

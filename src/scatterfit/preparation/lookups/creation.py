@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from scatterfit.config.data import DataConfig
 from scatterfit.config.lookups import find_lookup, list_read_lookups, resolve_input_names
@@ -57,6 +58,8 @@ MESSAGE_ROW_COUNT = 5000
 MAX_SUBSTITUTE_RANGE_COUNT = 64
 SUBSTITUTE_READ_SIZE = 512 << 20
 """Limits the ranges beyond `SAMPLE_COUNT`, each of which may need a whole row group."""
+
+_SIZE_NAMES = ("row_count", "exchange_size", "decoded_size")
 
 Result = TypeVar("Result")
 
@@ -234,10 +237,14 @@ class InspectedTables(LookupSource):
                 if table.size > SIZE_TOLERANCE * described.decoded_size > 0:
                     described = _scale_table(described, table.size / described.decoded_size)
                 return replace(described, time_kind=table.time_kind), table
-            described = _scale_table(described, max_size / max(1, described.decoded_size))
         with name_lookup(name):
-            parts = _read_even_sample(name, config, described, source)
+            parts, sampled_size = _read_even_sample(name, config, described, source)
             check_not_empty(parts, files)
+            sizes = _measure_parts(parts) * (described.size / sampled_size)
+            sizes *= max(1, max_size / sizes[-1])  # The table has been found to exceed that.
+            described = replace(
+                described, **dict(zip(_SIZE_NAMES, map(math.ceil, sizes), strict=True))
+            )
             arguments = (parts, column_names, described.file_format, described.time_kind)
             table = create_table(name, config.lookups[name], *arguments)
         if self._may_scan and described.size * described.layout.read_fraction <= MAX_SCANNED_SIZE:
@@ -264,9 +271,16 @@ def _measure_encoding(parts: Sequence[TableRows]) -> int:
     return sum(len(encode_table_rows(rows.take_rows(message))) for message in messages)
 
 
+def _measure_parts(parts: Sequence[TableRows]) -> NDArray[np.float64]:
+    """Return the `_SIZE_NAMES` of `parts`."""
+    row_count = sum(len(part.keys) for part in parts)
+    return np.array([row_count, _measure_encoding(parts), sum(p.size for p in parts)], np.float64)
+
+
 def _scale_table(table: LookupInput, factor: float) -> LookupInput:
-    names = ("row_count", "exchange_size", "decoded_size")
-    return replace(table, **{name: math.ceil(factor * getattr(table, name)) for name in names})
+    return replace(
+        table, **{name: math.ceil(factor * getattr(table, name)) for name in _SIZE_NAMES}
+    )
 
 
 def _describe_table(
@@ -295,10 +309,8 @@ def _describe_table(
     totals = np.zeros(3)
     heads = map_ahead(read_head, indices.tolist(), layout.limit_concurrency(4))
     for (size, batches), draw_count in zip(heads, draw_counts, strict=True):
-        head_parts = list(decoder.decode_batches(batches))
-        row_count = sum(len(part.keys) for part in head_parts)
-        sizes = row_count, _measure_encoding(head_parts), sum(p.size for p in head_parts)
-        totals += np.array(sizes) * (draw_count * ends[-1] / SAMPLE_COUNT / size)
+        sizes = _measure_parts(list(decoder.decode_batches(batches)))
+        totals += sizes * (draw_count * ends[-1] / SAMPLE_COUNT / size)
     return LookupInput(
         files=tuple(files),
         config=table_config,
@@ -314,8 +326,8 @@ def _describe_table(
 
 def _read_even_sample(
     name: str, config: DataConfig, table: LookupInput, source: FileSource
-) -> list[TableRows]:
-    """Read evenly spaced ranges, because a table's order often correlates with its values."""
+) -> tuple[list[TableRows], int]:
+    """Return evenly spaced rows and their stored bytes. A table's values often follow its order."""
     files, layout = table.files, table.layout
     count = int(SUBSTITUTE_READ_SIZE / max(1, layout.unit_size * layout.read_fraction))
     count = min(max(count, SAMPLE_COUNT), MAX_SUBSTITUTE_RANGE_COUNT)
@@ -324,13 +336,15 @@ def _read_even_sample(
     size = min(stride, math.ceil(SAMPLE_COUNT * SAMPLE_ROW_COUNT / count * layout.row_size))
     reader = create_table_reader(table.config, files, source)
 
-    def read_range(position: int) -> list[RowBatch]:
+    ranges = []
+    for position in range((stride - size) // 2, table.size, stride):
         index = int(starts.searchsorted(position, "right")) - 1
         start = position - int(starts[index])
-        part = FileRange(index, start, min(start + size, files[index].size))
+        ranges.append(FileRange(index, start, min(start + size, files[index].size)))
+
+    def read_range(part: FileRange) -> list[RowBatch]:
         return list(iterate_table_rows(name, reader, files, [part]))
 
-    positions = range((stride - size) // 2, table.size, stride)
-    batches = chain.from_iterable(map_ahead(read_range, positions, layout.limit_concurrency(4)))
+    batches = chain.from_iterable(map_ahead(read_range, ranges, layout.limit_concurrency(4)))
     decoder = TableDecoder(config.lookups[name], table.column_names, table.time_kind)
-    return list(decoder.decode_batches(batches))
+    return list(decoder.decode_batches(batches)), sum(part.size for part in ranges)
