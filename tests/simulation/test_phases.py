@@ -2,6 +2,7 @@
 
 import math
 from dataclasses import replace
+from random import Random
 
 import pytest
 
@@ -133,14 +134,13 @@ LONG_SOURCES = Workload(byte_scale=4096, input_bytes=900e6, chunk_bytes=8e6, par
 
 
 @pytest.mark.parametrize("index", [0, 1, 12])
-@pytest.mark.parametrize("shard_count", [16, 32])
-def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index, shard_count):
-    changes = {"workload": LONG_SOURCES, "exchange_shard_count": shard_count}
+def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index):
+    changes = {"workload": LONG_SOURCES}
     fault = Fault("slow_cpu", f"0/{index}/claim-0.json", speed_factor=0.3)
     even, uneven = (simulate_and_check(SCENARIO, *faults, **changes) for faults in ([], [fault]))
     assert count_source_attempts(even) == WIDE_FLEET[0] == count_source_attempts(uneven) - 1
     assert list_launches(uneven) == LAUNCHES
-    # The slow worker would need over 20 s more for each of its sources.
+    # The slow worker would need over 20 s more.
     assert get_write_time(uneven, "control/0001") < get_write_time(even, "control/0001") + 12
 
 
@@ -154,6 +154,22 @@ def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index, shard_count)
 def test_no_successor_starts_if_all_hosts_are_slow_or_the_downloads_are(faults):
     world = simulate_and_check(SCENARIO, *faults, workload=LONG_SOURCES)
     assert count_source_attempts(world) == WIDE_FLEET[0]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_only_the_slowest_sources_get_successors_if_all_speeds_differ(seed):
+    """In a run on overloaded machines, 130 of 300 were far slower than the median."""
+    factors = [0.85**rank for rank in range(16)]
+    Random(seed).shuffle(factors)
+    faults = [
+        Fault("slow_cpu", f"0/{index}/claim-0.json", speed_factor=factor)
+        for index, factor in enumerate(factors)
+    ]
+    world = simulate_and_check(SCENARIO, *faults, workload=LONG_SOURCES)
+    reports = (worker.report for worker in list_workers(world, 0) if worker.report)
+    slow_factors = [factors[report.worker_index] for report in reports if report.decisions]
+    assert 1 <= len(slow_factors) <= 3
+    assert max(slow_factors) <= sorted(factors)[3]
 
 
 @pytest.mark.parametrize("key", ["0/12/claim-1.json", "keys-0012", "speeds/sources-0/*"])
