@@ -57,6 +57,7 @@ one for each column. Rows of a fixed width would need only one.
 
 Measured once each, with four emulated workers of 3,008 MB on four cores of a busy machine, and both tables exchanged. The job's counts
 equal the generator's. At 1/500, the match counts equal those of DuckDB's `ASOF JOIN`, and the digest equals that of broadcast tables.
+At 1/250, it equals that of `reference`.
 
 | Size | Kept rows | Peak memory (planned) | Time | The lookups |
 | --- | --- | --- | --- | --- |
