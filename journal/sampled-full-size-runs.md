@@ -148,3 +148,60 @@ Questions that one machine cannot answer:
 3. Do the choice of hosts and the spares remove the slow hosts that real machines have?
 
 The logs need 345 GB of memory, and a wide join about 15 GB/s. That takes 52 machines of 4 cores for the logs and the workers, 24 for the run's buckets, and one for the client.
+
+The streams have the seed 20270302 and a click rate of 2.35%. Every finished run has the generator's counts: 5,000,000,000 rows, 50,012,200 duplicates, 117,710,554 clicks and
+13,679,634 conversions. The deadline was 360 s, and 900 s for the baseline.
+
+| Commit | Machines with buckets | Busy time lost by worker machines: median; worst | Rate | Join | Training | Inspection, s | Command, s | Functions + requests + storage, $ | GETs |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| 4f0fb5a4 | 24 | 11%; 62% | 1 | The same workers | 36 × 96 rounds | 23 | 1,288 | 1.340 + 0.497 + 0.076 = 1.913 | 992,000 |
+| ab6a192d | 24 | 11%; 67% | **0.5** | 300 × 1,024 MB | 32 × 74 | 24 | 546 | 0.745 + 0.334 + 0.034 = 1.113 | 537,000 |
+| The same, with 24 shards and at most 100 workers | 17 | | 0.5 | 49 × 1,024 MB | Cancelled in round 3, after 229 s | | | 0.21 | 122,000 |
+| The same, with the fix below | 17 | 6%; 70% | 0.25 | 100 × 1,280 MB | 24 × 66 | 23 | 427 | 0.365 + 0.174 + 0.023 = 0.562 | 290,000 |
+| 27084712 | 17 | 4%; 66% | 0.25 | 137 × 1,280 MB | 24 × 66 | 21 | **411** | 0.383 + 0.163 + 0.023 = **0.569** | 259,000 |
+
+The last two runs have the same digest. After the second run I removed the seven machines with buckets that had lost most time, two of them over 60%, because every worker needs
+every bucket and S3 has no such bucket. One machine that took twice as long to compile ran workers only in the baseline. Both changes favor the later runs. Machines that served logs could not be removed.
+
+| Rate | Clicks: all rows; worst segment; calibration; largest rise of a segment's calibration error | Conversions: the same |
+| --- | --- | --- |
+| The baseline | 100%; 100%; 0.966 | 100%; 100%; 1.014 |
+| 0.5 | 100.83%; 100.4%; 0.977; 0.005 | 100.70%; 100.0%; 1.011; 0.006 |
+| 0.25 | 100.37%; 99.8%; 0.967; 0.017 | 100.76%; 100.2%; 1.016; 0.013 |
+
+So the default rounds pass the bar on a new seed. The deep gain was not measured. Later commits have changed the training on open rows, which are 5% of these.
+
+### The new seed found a bug
+
+The first run kept half of its negative rows, because it had no model of rates. Late rows lower the start of each file's time range by days, so interpolating in that range put all six samples at the
+end of their files. They had 881 to 3,735 rows instead of 55,000, and 261 clicks where a fit needs 300. The earlier seed has more clicks, and probably passed that limit by little. The planner then bought
+300 join workers and 32 shards to meet the deadline, which 204 cores could not run at full speed. The fix interpolates from the end of the earlier files, and never shortens a sample.
+
+### Where the time went at 27084712
+
+| Output | Phases | 50%, s | 90%, s | Last, s | In a task | Sending | Receiving or waiting | Starting, other or exited | The last worker's extra task time, s | Its extra sending, s |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Join: keys | 1 | 33 | 50 | 68 | 54% | 14% | 1% | 30% | 35 | 0 |
+| Join: replies | 1 | 21 | 25 | 35 | 19% | 1% | 57% | 23% | 4 | 0 |
+| Join: relays | 1 | 3 | 3 | 4 | 1% | 14% | 26% | 59% | 0 | 0 |
+| Join: answers | 1 | 0 | 1 | 2 | 30% | 16% | 20% | 34% | 1 | 0 |
+| Pulls: requests | 2 | 3 | 5 | 7 | 0% | 3% | 29% | 69% | 0 | 0 |
+| Pulls: rows | 2 | 0 | 1 | 1 | 3% | 28% | 64% | 5% | 0 | 0 |
+| Contributions | 66 | 109 | 137 | 184 | 58% | 12% | 26% | 3% | 45 | 3 |
+| Checkpoints | 2 | 3 | 4 | 4 | 36% | 49% | 15% | 0% | 1 | 0 |
+| Merges and responses | 66 | 52 | 64 | 80 | 38% | 32% | 31% | 0% | 17 | 4 |
+| Evaluation | 1 | 1 | 1 | 1 | 53% | 7% | 24% | 16% | 1 | 0 |
+| **All** | 143 | **226** | **291** | **386** | 47% | 16% | 26% | 11% | 103 | 7 |
+| All, at 4f0fb5a4 | 208 | 648 | 857 | 1,260 | 59% | 11% | 28% | 3% | 453 | 94 |
+
+- The limit is about 110 s: 137 links read the 165 GB of keys and times in 15 s, and 24 links the 176 GB of features in 94 s. The run took 3.7 times as long.
+- The long tail is 25% of the workers' time, against 32% in the baseline. The last workers had slower machines: their extra time was in their tasks. Four got a spare, and one index was last in 30 rounds.
+- Small requests beside the run took 32 ms for a GET and 47 ms for a PUT at the median. The slowest 1% took 117 and 177 ms.
+- For the fourth run, the planner predicted 325 s and $0.46, which is 24% and 17% too little.
+
+**The targets of 360 s and $0.45 are missed.** What stands in the way, by size:
+
+1. [Uneven hosts](host-choice.md). If every worker were as fast as the median one, the command would take 250 s. Spares replace only hosts that stay far slower than the others.
+2. [The CPU time of a round](training-costs.md), whose profile is flat.
+3. [The join's barriers](join-on-uneven-hosts.md). It took 110 s, and 115 to 194 s on 49 to 300 workers in the other runs. Slow machines with logs or buckets add to that, and S3 would not.
+4. Requests, which are 29% of the bill, and the inspection's 21 s.
