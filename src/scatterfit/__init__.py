@@ -24,6 +24,8 @@ if TYPE_CHECKING:
     from scatterfit.service.doctor.results import Diagnosis as Diagnosis
     from scatterfit.service.experiments.comparison import ComparisonResult as ComparisonResult
     from scatterfit.service.experiments.comparison import compare as compare
+    from scatterfit.service.experiments.field_importance import ImportanceResult as ImportanceResult
+    from scatterfit.service.experiments.field_importance import importance as importance
     from scatterfit.service.first_job.initialization import init as init
     from scatterfit.service.operations import cancel as cancel
     from scatterfit.service.operations import export as export
@@ -66,6 +68,7 @@ _NAMES_BY_MODULE = {
     "models.serving.exact_metrics": ["EvaluationResult"],
     "service.serving.evaluation": ["evaluate"],
     "service.experiments.comparison": ["ComparisonResult", "compare"],
+    "service.experiments.field_importance": ["ImportanceResult", "importance"],
     "service.serving.loading": ["load_model"],
     "service.serving.scoring": ["score"],
     "service.serving.server": ["serve"],

@@ -166,6 +166,12 @@ class RowOptions(msgspec.Struct, frozen=True):
 
 DEFAULT_OPTIONS = RowOptions()
 
+InputRecorder = Callable[
+    [Mapping[str, Any], Mapping[str, Any], "NDArray[np.int64]"], "NDArray[np.int64]"
+]
+"""Takes a batch's Arrow columns before any expression, the `Origin` of those that expressions read,
+and the indices of the selected rows. Returns the `RowBatch.input_indices` of those rows."""
+
 
 class Columns(NamedTuple):
     """The first `numeric_count` of `field_count` fields are numeric. The label is not a field."""
@@ -204,6 +210,8 @@ class Columns(NamedTuple):
     """By name of `data.lookups`, the table for rows that do not have its columns."""
     lookup_key_names: tuple[str, ...] = ()
     """The lookups of which batches have `lookup_keys`, unless a file supplies all their columns."""
+    record_inputs: InputRecorder | None = None
+    """Only `importance` sets it, for a job with expressions or crosses."""
 
     @property
     def features(self) -> FeatureSpec:
@@ -347,6 +355,8 @@ class RowBatch:
     """Shape (row_count, lookup_count), only for training rows: the bits of `core/lookups.py`."""
     lookup_keys: "NDArray[np.int64] | None" = None
     """Shape (row_count, lookup_count, 3), if requested: the `Keys` of `data/lookups/keys.py`."""
+    input_indices: "NDArray[np.int64] | None" = None
+    """Shape (row_count,), with `Columns.record_inputs`: the row's index among the recorded ones."""
     hash_columns: tuple[HashColumn, ...] | None = None
     """Only within a reader that has set `RowRequest.accepts_hash_columns`: the scalar fields of
     these and other rows. `hashes` then has no columns: see `assemble_hashes`."""

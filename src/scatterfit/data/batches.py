@@ -35,6 +35,7 @@ _ROW_ARRAY_NAMES = (
     "time_ranks",
     "lookup_flags",
     "lookup_keys",
+    "input_indices",
     "column_indices",
 )
 """The arrays of a batch whose first axis is the row."""

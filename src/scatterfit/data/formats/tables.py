@@ -205,6 +205,13 @@ class TableConverter:
                 indices = source_rows[rows]
                 part = {name: array[rows] for name, array in arrays.items()}
                 converted, invalid = self._hash_rows(part, indices, plain, attachment, observed)
+                if record_inputs := self._context.columns.record_inputs:
+                    origins = self._evaluator.origins if self._evaluator else {}
+                    is_valid = np.ones(len(indices), np.bool_)
+                    for failure in invalid:
+                        is_valid[failure.rows] = False
+                    input_indices = record_inputs(stored, origins, indices[is_valid])
+                    converted = replace(converted, input_indices=input_indices)
                 failures += (failure._replace(rows=indices[failure.rows]) for failure in invalid)
                 self._check_looked_up_values(failures)
                 end = int(source_rows[rows.stop])

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from scatterfit.kernels.arrays import Floats
 from scatterfit.models.serving.exact_metrics import (
     MIN_PROBABILITY,
     Doubles,
@@ -67,18 +68,42 @@ class Units(NamedTuple):
     """Whether a row without a group stands for as many independent rows as its weight."""
 
 
+class IntervalEstimator:
+    """Gives the intervals of any number of differences on the same rows."""
+
+    def __init__(self, rows: ScoredRows, task: str, units: Units) -> None:
+        """Reads only the labels and the weights of `rows`."""
+        self.weights = weights = rows.weights.astype(np.float64)
+        if units.groups is not None:  # Consecutive numbers keep each sum as short as the rows.
+            units = units._replace(groups=np.unique(units.groups, return_inverse=True)[1])
+        self._units = units
+        self._unit_count = _count_units(weights, units)
+        classes = [rows.labels > 0, rows.labels <= 0] if task == "binary" else []
+        class_counts = (_count_units(weights * is_member, units) for is_member in classes)
+        self.has_interval = min([self._unit_count, *class_counts]) >= MIN_UNIT_COUNT
+
+    def estimate_interval(self, difference: float, influences: Doubles) -> tuple[float, float]:
+        """`influences` are those of `difference`. Requires `has_interval`."""
+        variance = _sum_squares(influences, self.weights, self._units)
+        deviation = math.sqrt(variance * self._unit_count / (self._unit_count - 1))
+        margin = _compute_t_quantile(self._unit_count - 1) * deviation
+        return difference - margin, difference + margin
+
+
+class Loss(NamedTuple):
+    """The log loss, or for task `regression` the RMSE."""
+
+    value: float
+    influences: Doubles
+
+
 def compare_rows(a: ScoredRows, b: ScoredRows, task: str, units: Units) -> PairedMetrics:
     """`a` and `b` differ only in their predictions."""
     a_metrics, b_metrics = compute_metrics(a, task), compute_metrics(b, task)
-    weights = a.weights.astype(np.float64)
-    if units.groups is not None:  # Consecutive numbers keep each sum as short as the rows.
-        units = units._replace(groups=np.unique(units.groups, return_inverse=True)[1])
-    classes = [a.labels > 0, a.labels <= 0] if task == "binary" else []
-    unit_count = _count_units(weights, units)
-    class_counts = (_count_units(weights * is_member, units) for is_member in classes)
-    has_interval = min([unit_count, *class_counts]) >= MIN_UNIT_COUNT
+    estimator = IntervalEstimator(a, task, units)
     a_influences, b_influences = (
-        dict(_iterate_influences(rows, weights, task)) if has_interval else {} for rows in (a, b)
+        dict(_iterate_influences(rows, estimator.weights, task)) if estimator.has_interval else {}
+        for rows in (a, b)
     )
     differences = {}
     for name in PairedMetrics.__struct_fields__[1:]:
@@ -87,13 +112,27 @@ def compare_rows(a: ScoredRows, b: ScoredRows, task: str, units: Units) -> Paire
             continue
         difference = b_value - a_value
         interval = None
-        if has_interval:
-            variance = _sum_squares(b_influences[name] - a_influences[name], weights, units)
-            deviation = math.sqrt(variance * unit_count / (unit_count - 1))
-            margin = _compute_t_quantile(unit_count - 1) * deviation
-            interval = difference - margin, difference + margin
+        if estimator.has_interval:
+            influences = b_influences[name] - a_influences[name]
+            interval = estimator.estimate_interval(difference, influences)
         differences[name] = PairedDifference(a_value, b_value, difference, interval)
-    return PairedMetrics(row_count=len(weights), **differences)
+    return PairedMetrics(row_count=len(a.labels), **differences)
+
+
+def compute_loss(predictions: Doubles, labels: Floats, weights: Doubles, task: str) -> Loss:
+    """Unlike `compute_metrics`, this sorts nothing. The sum of `weights` must be positive."""
+    if task == "regression":
+        losses = (predictions - labels) ** 2
+    elif task == "multiclass":
+        likelihoods = predictions[np.arange(len(labels)), labels.astype(np.intp)]
+        losses = -np.log(likelihoods.clip(MIN_PROBABILITY))
+    else:
+        losses = -np.log(np.where(labels > 0, predictions, 1 - predictions))
+    mean = float(np.average(losses, weights=weights))
+    influences = (losses - mean) / weights.sum()
+    if task == "regression":
+        return Loss(math.sqrt(mean), influences / (2 * math.sqrt(mean) or 1))
+    return Loss(mean, influences)
 
 
 def _count_units(weights: Doubles, units: Units) -> float:
@@ -105,7 +144,7 @@ def _count_units(weights: Doubles, units: Units) -> float:
 def _sum_squares(influences: Doubles, weights: Doubles, units: Units) -> float:
     if units.groups is not None:
         return float(np.square(np.bincount(units.groups, weights * influences)).sum())
-    return float((weights if units.are_weights_counts else weights**2) @ influences**2)
+    return float(((weights if units.are_weights_counts else weights**2) * influences**2).sum())
 
 
 def _compute_t_quantile(degree_count: float) -> float:
@@ -129,19 +168,14 @@ def _iterate_influences(
         return np.asarray((values - np.average(values, weights=weights)) / weights.sum())
 
     predictions, labels, _ = rows
+    loss = compute_loss(predictions, labels, weights, task)
+    yield "rmse" if task == "regression" else "log_loss", loss.influences
     if task == "regression":
-        errors = predictions - labels
-        rmse = math.sqrt(np.average(errors**2, weights=weights))
-        yield "rmse", center_values(errors**2) / (2 * rmse or 1)
-        yield "mae", center_values(np.abs(errors))
+        yield "mae", center_values(np.abs(predictions - labels))
     elif task == "multiclass":
-        likelihoods = predictions[np.arange(len(labels)), labels.astype(np.intp)]
-        yield "log_loss", center_values(-np.log(likelihoods.clip(MIN_PROBABILITY)))
         yield "accuracy", center_values((predictions.argmax(axis=1) == labels).astype(np.float64))
     else:
         is_positive = labels > 0
-        losses = -np.where(is_positive, np.log(predictions), np.log1p(-predictions))
-        yield "log_loss", center_values(losses)
         positive_weight = weights @ is_positive
         calibration = weights @ predictions / positive_weight
         yield "calibration", (predictions - calibration * is_positive) / positive_weight

@@ -1,1 +1,1 @@
-"""Comparing models: `compare`."""
+"""Finding a better model: `compare` and `importance`."""

@@ -1,7 +1,7 @@
 """`compare`: two exports' metrics on the same rows, and their paired differences."""
 
 import datetime
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -9,13 +9,14 @@ import pyarrow as pa
 from numpy.typing import NDArray
 
 from scatterfit.config.data import Quoting
+from scatterfit.config.lookups import list_read_lookups
 from scatterfit.core.notes import log_note
 from scatterfit.data.batches import select_rows
 from scatterfit.data.features.columns import get_features
 from scatterfit.data.features.lists import SHARED_HASH_KEY
 from scatterfit.data.features.profiles import list_missing_hashes
 from scatterfit.errors import InvalidInputError, InvalidJobError
-from scatterfit.models.serving.exact_metrics import PredictedRows
+from scatterfit.models.serving.exact_metrics import PredictedRows, SegmentRows
 from scatterfit.models.serving.export import TrainedModel
 from scatterfit.models.serving.lookup_tables import LookupInputs, check_lookup_names
 from scatterfit.models.serving.paired_metrics import PairedMetrics, Units, compare_rows
@@ -83,14 +84,7 @@ def compare(
     names = data.segments if segments is None else segments
     names = (names,) if isinstance(names, str) else tuple(dict.fromkeys(names))
     options = EvaluationOptions(
-        names,
-        events,
-        label_cutoff,
-        apply_filter,
-        quoting,
-        platform,
-        group=group,
-        has_positions=True,
+        (), events, label_cutoff, apply_filter, quoting, platform, has_positions=True
     )
     tables = lookups or {}
     check_lookup_names(tables, data.lookups | b.description.data.lookups)
@@ -98,15 +92,29 @@ def compare(
         {name: tables[name] for name in model.description.data.lookups if name in tables}
         for model in (a, b)
     )
-    a_input = evaluate_input(a, source, options._replace(lookups=a_tables))
-    b_input = evaluate_input(b, source, options._replace(segments=(), group=None, lookups=b_tables))
+    b_names = [name for name in names if _needs_model_b(a, b, name)]
+    a_names = [name for name in names if name not in b_names]
+    a_group, b_group = (None, group) if group and _needs_model_b(a, b, group) else (group, None)
+    a_options = options._replace(segments=a_names, group=a_group, lookups=a_tables)
+    b_options = options._replace(segments=b_names, group=b_group, lookups=b_tables)
+    a_input, b_input = evaluate_input(a, source, a_options), evaluate_input(b, source, b_options)
     a_rows, b_rows = _pair_rows(a_input.predicted, b_input.predicted)
-    groups = None if group is None else _number_groups(a, a_input, a_rows, group)
+    groups = None
+    if a_group is not None:
+        groups = number_groups(a, a_input, a_rows, a_group)
+    elif b_group is not None:
+        groups = number_groups(b, b_input, b_rows, b_group)
+
+    def iterate_segments(is_used: NDArray[np.bool_]) -> Iterator[SegmentRows]:
+        yield from a_rows.iterate_segments(a_names, is_used)
+        yield from b_rows.iterate_segments(b_names, is_used)
+
     labels, label_segments = {}, {}
     for name in data.label_names:
         labels[name], label_segments[name] = _compare_heads(
-            a, b, a_rows, b_rows, name, names, Units(groups, data.weight_kind == "count")
+            a, b, a_rows, b_rows, name, iterate_segments, Units(groups, data.weight_kind == "count")
         )
+        label_segments[name].sort(key=lambda segment: names.index(segment.column))
     row_count = a_rows.rows.row_count
     read_count = a_input.predicted.rows.row_count + b_input.predicted.rows.row_count
     if data.weight != b.description.data.weight:
@@ -136,6 +144,13 @@ def _check_labels(a: TrainedModel, b: TrainedModel) -> None:
             )
 
 
+def _needs_model_b(a: TrainedModel, b: TrainedModel, column_name: str) -> bool:
+    """Return whether the column depends on a lookup that only `b` has."""
+    a_data = a.description.data
+    lookup_names = list_read_lookups(b.description.data, [column_name])
+    return column_name not in a_data.derived and not set(lookup_names) <= a_data.lookups.keys()
+
+
 def _pair_rows(a: PredictedRows, b: PredictedRows) -> tuple[PredictedRows, PredictedRows]:
     """Return the rows that both models have read, which differ if their filters or delays do."""
     assert a.rows.positions is not None
@@ -155,7 +170,7 @@ def _pair_rows(a: PredictedRows, b: PredictedRows) -> tuple[PredictedRows, Predi
     return a, b
 
 
-def _number_groups(
+def number_groups(
     model: TrainedModel, evaluated: EvaluatedInput, paired: PredictedRows, name: str
 ) -> NDArray[np.int64]:
     """A row without a value is a group of its own, since unknown users are not one user."""
@@ -171,7 +186,7 @@ def _compare_heads(
     a_rows: PredictedRows,
     b_rows: PredictedRows,
     label_name: str,
-    segment_names: Sequence[str],
+    iterate_segments: Callable[[NDArray[np.bool_]], Iterator[SegmentRows]],
     units: Units,
 ) -> tuple[PairedMetrics, list[SegmentComparison]]:
     a_head, is_a_used = a_rows.select_head(a.description.data.label_names.index(label_name))
@@ -194,5 +209,5 @@ def _compare_heads(
         SegmentComparison(
             column=column, value=value, is_other=is_other, metrics=compare_selection(rows)
         )
-        for column, value, is_other, rows in a_rows.iterate_segments(segment_names, is_used)
+        for column, value, is_other, rows in iterate_segments(is_used)
     ]

@@ -15,7 +15,7 @@ from scatterfit.config.job import Job, list_input_patterns
 from scatterfit.config.times import format_time, parse_instant
 from scatterfit.core.input_files import FileRange, FileSource, InputFile
 from scatterfit.core.lookups import LookupRows
-from scatterfit.core.rows import RowBatch, RowOptions
+from scatterfit.core.rows import InputRecorder, RowBatch, RowOptions
 from scatterfit.data.batches import create_empty_batch
 from scatterfit.data.dataset import create_empty_input_error, describe_files
 from scatterfit.data.features.columns import get_columns, get_features
@@ -76,6 +76,9 @@ class EvaluationOptions(NamedTuple):
     """A column that is hashed as a further segment column, after the others."""
     has_positions: bool = False
     """Whether the rows have `positions`, which identify them within the whole input."""
+    keeps_batches: bool = False
+    """Whether the result has the features of all rows."""
+    record_inputs: InputRecorder | None = None
 
 
 class EvaluatedInput(NamedTuple):
@@ -84,6 +87,8 @@ class EvaluatedInput(NamedTuple):
     predicted: PredictedRows
     segment_names: tuple[str, ...]
     """The columns of `RowBatch.segment_hashes`."""
+    batches: list[RowBatch]
+    """The rows of `predicted` with their features. Empty without `keeps_batches`."""
 
 
 def evaluate(
@@ -112,7 +117,7 @@ def evaluate(
     options = EvaluationOptions(
         segments, events, label_cutoff, apply_filter, quoting, platform, lookups
     )
-    result, predicted, names = evaluate_input(model, source, options)
+    result, predicted, names, _ = evaluate_input(model, source, options)
     task = model.description.model.task
     return replace(result, segment_metrics=evaluate_segments(predicted, names, task))
 
@@ -134,7 +139,7 @@ def evaluate_input(
             source = path
         config = replace(config, train=tuple(resolve_patterns(source)))
         with open_store_access(options.platform, list_input_patterns(config)) as access:
-            return _evaluate_files(model, config, access, tables, options.has_positions)
+            return _evaluate_files(model, config, access, tables, options)
 
 
 def _check_loaded_columns(config: DataConfig, tables: Mapping[str, Any]) -> None:
@@ -240,7 +245,7 @@ def _evaluate_files(
     config: DataConfig,
     access: StoreAccess,
     lookup_tables: Mapping[str, LookupRows],
-    has_positions: bool,
+    evaluation: EvaluationOptions,
 ) -> EvaluatedInput:
     if config.time and not config.events:  # Like a holdout, rows without a time are all used.
         files, table_schemas, _ = access.list_files(config.train)
@@ -280,8 +285,9 @@ def _evaluate_files(
     else:
         labelled = config
     source, duplicate_count = _join_events(config, selection, source)
-    batches = _iterate_batches(labelled, options, selection.train, source, has_positions)
-    predicted = predict_labelled_rows(model, batches, config.segments)
+    batches = _iterate_batches(labelled, options, selection.train, source, evaluation)
+    kept_batches = list(batches) if evaluation.keeps_batches else []
+    predicted = predict_labelled_rows(model, kept_batches or batches, config.segments)
     result = evaluate_heads(model, predicted)
     result = replace(result, filtered_row_count=result.filtered_row_count + duplicate_count)
     check_skipped_row_count(result.skipped_row_count, config)
@@ -292,7 +298,7 @@ def _evaluate_files(
         )
     if not any(label.row_count for label in result.labels.values()):
         raise create_empty_input_error(selection.train, config)
-    return EvaluatedInput(result, predicted, config.segments)
+    return EvaluatedInput(result, predicted, config.segments, kept_batches)
 
 
 def _check_instants(files: Sequence[InputFile], config: DataConfig) -> None:
@@ -333,12 +339,18 @@ def _iterate_batches(
     options: RowOptions,
     files: Sequence[InputFile],
     source: FileSource,
-    has_positions: bool,
+    evaluation: EvaluationOptions,
 ) -> Iterator[RowBatch]:
+    has_positions = evaluation.has_positions
+
     def read_files(values: dict[str, str], group: Iterable[FileRange]) -> Iterator[RowBatch]:
         served = replace(config, features=replace(get_features(config), default_values=values))
         columns = get_columns(served, options)
-        columns = columns._replace(has_segment_names=True, has_positions=has_positions)
+        columns = columns._replace(
+            has_segment_names=True,
+            has_positions=has_positions,
+            record_inputs=evaluation.record_inputs,
+        )
         # As for negative sampling, the positions follow the join and differ between files.
         request = RowRequest(served, columns, is_sampled=has_positions)
         ranges = [part for part in group if part.size]
