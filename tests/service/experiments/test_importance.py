@@ -1,12 +1,14 @@
 """`importance` against the model's predictions for frames whose columns pandas has permuted."""
 
 import json
+from pathlib import Path
 
 import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
 from scipy import special, stats
+from sklearn import metrics
 from typer.testing import CliRunner
 
 import scatterfit
@@ -15,12 +17,13 @@ from scatterfit.errors import InvalidJobError
 from scatterfit.service.experiments import permuted_rows
 from tests import streams
 from tests.service.serving.logs import export_model, generate_rows
+from tests.service.serving.test_evaluation import BUILDER
 
 DERIVED_DATA = {
     "numeric": ["price", "ratio"],
-    "categorical": ["ad", "site", "is_dear"],
-    "derived": {"ratio": "price / (ad + 1)", "is_dear": "ratio > 10 AND site <> 'b.org'"},
-    "crosses": [["ad", "site"], ["price", "slot"], ["is_dear", "slot"]],
+    "categorical": ["ad", "site", "is_expensive"],
+    "derived": {"ratio": "price / (ad + 1)", "is_expensive": "ratio > 10 AND site <> 'b.org'"},
+    "crosses": [["ad", "site"], ["price", "slot"], ["is_expensive", "slot"]],
     "filter": "price < 100",
 }
 
@@ -65,7 +68,7 @@ def check_columns(head, model, rows, names, label="label", seed=0):
 @pytest.mark.parametrize("kind", ["frame", "stream", "csv", "parquet", "jsonl", "mixed"])
 def test_derived_columns_and_crosses_follow_a_field_but_the_filter_does_not(kind):
     model = export_model("model", DERIVED_DATA | {"train": generate_slot_rows(4000)})
-    rows = generate_slot_rows(6000, seed=1).sort_values("price")
+    rows = generate_slot_rows(6000, seed=1).sort_values("price").astype({"site": "category"})
     source = rows if kind == "frame" else pa.Table.from_pandas(rows).to_reader()
     if kind not in ("frame", "stream"):
         kinds = ["csv", "parquet", "jsonl"] if kind == "mixed" else [kind] * 3
@@ -187,12 +190,12 @@ def test_lookup_is_permuted_as_a_whole_and_its_key_selects_the_original_row():
 
 def test_struct_member_serving_value_and_skipped_rows():
     def add_struct(rows):
-        return rows.assign(user=[{"age": ad % 5} for ad in rows.ad])
+        return rows.assign(user=[{"age": ad % 5, "rank": ad % 2} for ad in rows.ad])
 
     data = {
         "train": add_struct(generate_slot_rows(4000)),
         "categorical": ["user.age", "slot", "mix"],
-        "derived": {"mix": "user['age'] + SLOT + (PRICE > 50)::INT"},
+        "derived": {"mix": "user['age'] * user['rank'] + SLOT + (PRICE > 50)::INT"},
         "serving_values": {"slot": 1, "SLOT": 1},
         "weight": "weight",
         "max_skipped_row_count": 1000,
@@ -204,7 +207,9 @@ def test_struct_member_serving_value_and_skipped_rows():
     rows = rows[rows.weight > 0]
     check_columns(head, model, rows, ["price"])
     losses = compute_losses(model, rows)
-    check_field(head, "user.age", losses, compute_losses(model, permute_columns(rows, ["user"])))
+    users = zip(rows.user, permute_columns(rows, ["user"]).user, strict=True)
+    permuted = rows.assign(user=[user | {"age": donor["age"]} for user, donor in users])
+    check_field(head, "user.age", losses, compute_losses(model, permuted))
     [slot] = [field for field in head.fields if field.name == "slot"]
     assert slot.log_loss_increase == 0
 
@@ -246,16 +251,38 @@ def test_weights_and_groups():
     assert field.interval == pytest.approx((increase - margin, increase + margin), rel=1e-4)
 
 
-def test_regression_reports_the_rmse():
+@pytest.mark.parametrize(("task", "width"), [("regression", 1), ("multiclass", 2)])
+def test_other_tasks_report_their_own_loss(task, width):
     pytest.importorskip("torch")
-    model = export_model("model", model={"type": "dcn", "task": "regression"})
+    Path("permuted_table.py").write_text(BUILDER)
+    table = {"type": "torch", "builder": "permuted_table:build", "arguments": {"width": width}}
+    model = export_model("model", model=table | {"task": task})
+
+    def compute_loss(rows):
+        metric = metrics.root_mean_squared_error if task == "regression" else metrics.log_loss
+        return metric(rows.label, model.predict(rows))
+
     rows = generate_rows(2000, seed=1)
-    parts = rows, permute_columns(rows, ["ad"])
-    rmse, permuted = (np.sqrt(((model.predict(x) - x.label) ** 2).mean()) for x in parts)
+    loss, permuted_loss = compute_loss(rows), compute_loss(permute_columns(rows, ["ad"]))
     head = scatterfit.importance(model, rows).labels["label"]
     [field] = [field for field in head.fields if field.name == "ad"]
-    assert (head.rmse, field.rmse_increase) == pytest.approx((rmse, permuted - rmse))
-    assert head.log_loss is None and field.log_loss_increase is None
+    name = "rmse" if task == "regression" else "log_loss"
+    assert getattr(head, name) == pytest.approx(loss)
+    assert getattr(field, f"{name}_increase") == pytest.approx(permuted_loss - loss, abs=1e-6)
+
+
+def test_criteo_layout_with_a_cross():
+    def write_rows(rows, path):
+        rows[["label", "price", "ad", "site"]].to_csv(path, sep="\t", header=False, index=False)
+        return path
+
+    data = {"format": "criteo", "numeric_field_count": 1, "categorical_field_count": 2}
+    data |= {"train": write_rows(generate_rows(4000), "train.tsv"), "crosses": [["C1", "C2"]]}
+    scatterfit.train_reference({"data": data, "training": {"tune": False}}, "model")
+    rows = generate_rows(3000, seed=1)
+    head = scatterfit.importance("model", write_rows(rows, "rows.tsv")).labels["label"]
+    rows = rows.rename(columns={"price": "I1", "ad": "C1", "site": "C2"})
+    check_columns(head, scatterfit.load_model("model"), rows, ["I1", "C1", "C2"])
 
 
 def test_fields_are_ordered_as_their_true_effects_and_noise_is_covered():

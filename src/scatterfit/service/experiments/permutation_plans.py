@@ -53,7 +53,7 @@ class _Planner:
         self._kind = kind
         self._feature_names = config.list_feature_columns()
         steps = list_steps(config, self._feature_names, has_filter=False)
-        self._job_steps = {step.name: step for step in steps}
+        self._job_steps = {step.name: _separate_reads(step) for step in steps}
         self._steps: dict[str, Step] = {}
         self._types: dict[str, dict[str, InputType]] = {}
 
@@ -159,6 +159,31 @@ class _Planner:
         )
         types = self._features.get_input_types(step.key, step.input_names)
         self._types[planned.key] = types | {DONOR_PREFIX + name: types[name] for name in types}
+
+
+def _separate_reads(step: Step) -> Step:
+    """Give each use of `user` in `user['a'] + user['b']` its own argument, to permute only one."""
+    from scatterfit.config.sql.analysis import list_field_reads  # Both load DuckDB.
+    from scatterfit.config.sql.trees import format_tree, iterate_nodes, parse_tree
+
+    expression = step.expression
+    if len(set(list_field_reads(expression.sql))) <= len(expression.column_names):
+        return step
+    root = parse_tree(expression.sql)
+    indices: list[int] = []
+    for node in iterate_nodes(root):
+        # The other names are the parameters of lambdas, which start with `p_`.
+        if node["class"] == "COLUMN_REF" and (name := node["column_names"][0]).startswith("c"):
+            node["column_names"] = [f"c{len(indices)}"]
+            indices.append(int(name[1:]))
+    expression = expression._replace(
+        sql=format_tree(root),
+        column_names=tuple(expression.column_names[index] for index in indices),
+        growth_factors=tuple(expression.growth_factors[index] for index in indices),
+        needs_time_zone=tuple(expression.needs_time_zone[index] for index in indices),
+    )
+    derived_names = tuple(step.derived_names[index] for index in indices)
+    return step._replace(expression=expression, derived_names=derived_names)
 
 
 def _list_columns(field: Field) -> tuple[str, ...]:
