@@ -25,7 +25,7 @@ $0.120 for 32 rounds. The wide one has 300 workers, and takes 39 s and $0.70 for
 Bold figures miss their target. **The multiples are not comparable with the baseline's,** whose fleet had 36 workers, slices of half the size and longer rounds. The simulation has also changed: a
 worker's memory budget now follows from the simulated slices, and the first checkpoint omits the initial rows, as real ones do.
 
-Ten rounds are too few for a spare, so the wide fleet keeps its slow worker. They also flatter its deaths, because a replacement repeats few merges.
+Ten rounds are too few for a spare, so the wide fleet keeps its slow worker. With 28 rounds it takes 1.12 times as long and costs 1.08 times as much (one seed). They also flatter its deaths, because a replacement repeats few merges.
 On even hosts without faults, the warm-ups and the records of speeds add 2% to the bill (`benchmarks.real_speeds.worker_policies`, one seed).
 
 ### On real processes
@@ -40,7 +40,7 @@ Measured once each with `python -m benchmarks.real_speeds.emulated DIRECTORY --s
 | Every worker dies within 300 s | 84, 56 | 1.28, 0.96 | 0.0125, 0.0107 | Two deaths, and none |
 | A quota of 5 | 88, 80 | 1.33, 1.37 | 0.0126, 0.0121 | 3 workers of 1,280 MB from the 17th second |
 
-In four of these runs, among them both even ones, a worker of 576 MB ran out of memory in the evaluation. Their bills include the launch of a larger fleet.
+In four of these runs, among them both even ones, a worker ran out of memory in the evaluation, for which `plan` had predicted 618 MB. Their bills include the launch of a larger fleet.
 
 ## Each change's gain
 
@@ -80,6 +80,20 @@ All downloads share one link, so no schedule on one replacement reaches 5 s. Non
 | The taker repeats the contribution while the replacement restores the slice | Two links save about a quarter |
 | Every slice on two workers | No wait for a slice, but its memory, a half more reads and a second merge in every round. The rows still take 4 s |
 | The survivors each repeat the merges of a part of the slice | The only way to a second or two. It needs merges, sections and digests of parts of a slice, and so another storage format |
+
+## Random histories
+
+`python -m benchmarks.simulate_faults --spares` adds rounds, a slow host and a quota that may end, and lowers the thresholds so that short runs change their fleets. None of these histories had a violation.
+The first two rows ran at commit ab6a192d, and the others with the later choice of a smaller fleet's memory. The first sweep was stopped early, so it has no totals.
+
+| First seed | Histories | With spares | With several fleets | With a fleet that followed the quota |
+| --- | --- | --- | --- | --- |
+| 71000000 | 6379 | | | |
+| 71500000, `--fleets` | 2000 | 550 | 2000 | 198 |
+| 72000000 | 1000 | 296 | 208 | 131 |
+| 73000000 | 1200 | 313 | 245 | 164 |
+
+Only about 2% of them have a real job, because few of those have enough rounds and workers for a spare.
 
 ## One measure of speed
 

@@ -20,5 +20,8 @@ size below the prediction fails on ordinary jobs: the [ten validation
 jobs](../benchmark-runs.md#the-planners-ten-validation-jobs) were overpredicted by 2% to 75%, so it would refuse 640 to 832
 MB for a job that peaked at 520 MB. Growing would override the job. Such a run stalls, and its reason names the size.
 
+A `deepfm` of 16M parameters on six workers of a declared 576 MB shows this: `plan` predicts 618 MB and advises 768. The workers peaked at about 475 MB, and in four of eight
+runs the one that commits the result was killed (measured).
+
 **Test:** `test_accepted_declared_size_suffices_for_the_predicted_peak` in `tests/simulation/test_memory_growth.py`, which is
 expected to fail.

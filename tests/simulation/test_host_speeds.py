@@ -10,6 +10,7 @@ from simulation.scenario import Scenario, Workload
 from simulation.world import simulate
 from tests.simulation.test_histories import check_seed
 from tests.simulation.test_scripted_faults import simulate_and_check
+from tests.simulation.test_stragglers import has_lost
 
 TRAINING = Scenario(model="sum", shard_count=6, round_count=8, workload=Workload(train_seconds=2))
 
@@ -35,7 +36,7 @@ def test_a_slow_host_is_charged_the_cpu_time_of_its_tasks():
     world = simulate_and_check(TRAINING, has_recorded_speeds=True)
     slowdowns = []
     for worker in world.functions.started:
-        if not (worker.report and worker.report.spans):  # A candidate for a spare may have lost.
+        if worker.report is None or has_lost(worker):
             continue
         spans = [span for span in worker.report.spans if span.activity == "compute contribution"]
         task_seconds = sum(span.end_seconds - span.start_seconds for span in spans)

@@ -42,9 +42,14 @@ def slow_host(monkeypatch):
 
 
 def count_invocations(world):
-    """Omit the candidates that lost to a faster one."""
-    workers = (w for w in world.functions.started if w.invocation and not has_lost(w))
-    return Counter(worker.invocation.worker_index for worker in workers)
+    """Omit the candidates that lost to a faster one, after checking their number."""
+    workers = [worker for worker in world.functions.started if worker.invocation]
+    lost = Counter(w.invocation.predecessor_id for w in workers if has_lost(w))
+    others = [worker.invocation for worker in workers if not has_lost(worker)]
+    # Each spare has beaten the other candidates, which are at most half of the fleet together.
+    max_lost_count = math.ceil(others[0].fleet.worker_count / 2) - 1
+    assert lost <= Counter({i.predecessor_id: max_lost_count for i in others if i.is_spare})
+    return Counter(invocation.worker_index for invocation in others)
 
 
 def has_lost(worker):
