@@ -4,23 +4,23 @@
 
 ## The cases
 
-Simulated with `python -m benchmarks.hard_cases` at commit ab6a192d, five seeds each. The planned fleet is that for a deadline of 360 s: 20 workers of 1,920 MB with slices of 361 MB, which take 113 s and
+Simulated with `python -m benchmarks.hard_cases`, five seeds each: the planned fleet at commit 6899487e, and the wide one at ab6a192d. The planned fleet is that for a deadline of 360 s: 20 workers of 1,920 MB with slices of 361 MB, which take 113 s and
 $0.120 for 32 rounds. The wide one has 300 workers, and takes 39 s and $0.70 for 10 rounds. Every run had the fault-free digest.
 
 | Case | Time by seed | Worst | Bill by seed | Worst | Target |
 | --- | --- | --- | --- | --- | --- |
-| The recorded speeds | 1.20, 1.29, 1.31, 1.26, 1.33 | 1.33 | 1.26, 1.29, 1.39, 1.24, 1.30 | **1.39** | 1.35 |
-| Every worker dies within 300 s | 2.93, 3.51, 2.39, 2.62, 3.52 | **3.52** | 2.56, 3.26, 2.14, 2.33, 2.97 | **3.26** | 1.6 |
-| An unreported quota one below the fleet | 1.75, 1.76, 1.74, 1.75, 1.75 | 1.76 | 1.37, 1.38, 1.36, 1.37, 1.37 | **1.38** | 1.8 and 1.15 |
+| The recorded speeds | 1.21, 1.29, 1.31, 1.26, 1.32 | 1.32 | 1.27, 1.29, 1.38, 1.25, 1.29 | **1.38** | 1.35 |
+| Every worker dies within 300 s | 2.86, 3.42, 2.39, 2.61, 4.04 | **4.04** | 2.50, 3.19, 2.13, 2.33, 3.47 | **3.47** | 1.6 |
+| An unreported quota one below the fleet | 1.75, 1.77, 1.74, 1.75, 1.75 | 1.77 | 1.37, 1.38, 1.36, 1.37, 1.37 | **1.38** | 1.8 and 1.15 |
 | Every worker dies within 900 s, of 300 | 1.39, 1.58, 1.99, 2.48, 2.01 | **2.48** | 1.26, 1.32, 1.97, 2.10, 1.64 | **2.10** | 1.6 |
 | One worker at half speed, of 300 | 1.19, 1.18, 1.17, 1.17, 1.16 | **1.19** | 1.12, 1.12, 1.12, 1.11, 1.11 | **1.12** | 1.08 |
-| One worker at half speed | 1.07 in all | 1.07 | 1.07 in all | 1.07 | 1.08 |
-| 5% of the requests are 1 s late | 1.19, 1.18, 1.19, 1.19, 1.19 | 1.19 | 1.16, 1.15, 1.16, 1.16, 1.16 | 1.16 | 1.2 |
+| One worker at half speed | 1.07, 1.06, 1.06, 1.06, 1.06 | 1.07 | 1.07, 1.06, 1.06, 1.06, 1.06 | 1.07 | 1.08 |
+| 5% of the requests are 1 s late | 1.20, 1.20, 1.19, 1.19, 1.19 | 1.20 | 1.17, 1.16, 1.16, 1.15, 1.16 | 1.17 | 1.2 |
 
 | Fault | Its round by seed, s | Worst | Target |
 | --- | --- | --- | --- |
 | One death | 15.8, 10.4, 13.3, 13.0, 13.0 | **12.5 s longer than the median round** | 5 s longer |
-| An outage of 60 s | 64.3, 64.5, 64.9, 64.4, 64.3 | 64.9 s | 70 s |
+| An outage of 60 s | 64.2, 64.8, 64.9, 64.3, 64.4 | 64.9 s | 70 s |
 
 Bold figures miss their target. **The multiples are not comparable with the baseline's,** whose fleet had 36 workers, slices of half the size and longer rounds. The simulation has also changed: a
 worker's memory budget now follows from the simulated slices, and the first checkpoint omits the initial rows, as real ones do.
