@@ -6,7 +6,7 @@ In [two full-size runs](sampled-full-size-runs.md#a-second-set-of-machines), the
 Its floor is $0.086, and the aim was 60 s and $0.13. Dollars are list prices, and every worker has 1,024 MB.
 
 **The aim is missed.** With the recorded host speeds, the join now simulates at 57 s and $0.175, or 77 s and $0.148, or 119 s and $0.137.
-Its best [full-size run](#at-full-size) since took 122 s and $0.23, of which about 60 s were the delay of a few slow machines.
+Its [full-size runs](#at-full-size) on quiet stores took 195 s for $0.17, and 110 and 122 s for $0.23. About 60 s of those 122 were the delay of a few slow machines.
 
 ## Where the seconds and dollars went
 
@@ -123,19 +123,22 @@ $1.79 in 693 s on 64 workers, or $1.88 in 449 s with relays. Neither was simulat
 
 ## At full size
 
-Measured once each, on new streams, with the first rule for slow sources. Other tenants took up to 70% of some store and log machines.
+Measured once each, on new streams. The first three have the first rule for slow sources. Other tenants took up to 70% of some store and log machines.
 
 | Workers | `keys`: half; all, s | Commit, s | Functions, $ | GETs | PUTs and listings | Bill, $ | Successors |
 | --- | --- | --- | --- | --- | --- | --- | --- |
 | 300 × 1,024 MB, on 204 cores | 32; 66 | 115 | 0.345 | 206,000 | 11,800 | 0.49 | 130 |
+| 49 × 1,024 MB, with quieter stores | 84; 122 | 195 | 0.111 | 106,000 | 3,400 | 0.17 | 0 |
 | 100 × 1,280 MB, with quieter stores | 38; 84 | 122 | 0.158 | 116,000 | 4,900 | 0.23 | 19 |
+| 137 × 1,280 MB, with the present rule | 33; 68 | 110 | 0.173 | 80,000 | 4,900 | 0.23 | 10 |
 
-- **A typical worker is now at its link's limit.** In the second run, the median source took 14.6 s instead of 18.2, and an owner's download 4.8 s instead of 10.3, or 2.8 s with the read-ahead. That worker
+- **A typical worker is now at its link's limit.** On 100 workers, the median source took 14.6 s instead of 18.2, and an owner's download 4.8 s instead of 10.3, or 2.8 s with the read-ahead. That worker
   needed 37 s for its sources and 16 s for its owners. With the launches and the answers, an even fleet would have committed after about 62 s.
 - **The slowest sources took 30 to 54 s, also on the hosts of thieves that had needed 14 s for their own.** So their logs were on slow machines, which no repeat avoids. That tail took 47 s.
 - The last owners were on hosts that needed 9 s instead of 3.4 to compute, and added 14 s.
-- In the first run, every owner needed two overloaded store machines, and took 18.6 s instead of 3.1 for its download.
-- The answers and the commit took 8 s instead of 10 to 12. No phase downloaded logs that it did not use.
+- In the first run, every owner needed two overloaded store machines, and took 18.6 s instead of 3.1 for its download. On 137 workers, it took 13.5 s instead of 6.7.
+- Owners of 1,024 MB peaked at 937 MB with their read-ahead. They now omit it if their records leave too little memory, and the planned tasks were not enlarged.
+- The answers and the commit took 8 to 10 s instead of 10 to 12. No phase downloaded logs that it did not use.
 
 ## Failures and wrong guesses
 

@@ -113,7 +113,8 @@ def test_a_slow_source_is_repeated_unless_its_neighbors_are_slow_too(indices, ma
     assert (len(indices) == 1) <= repeat_count <= max_repeat_count
 
 
-def test_an_owner_downloads_ahead_and_reads_no_section_twice(monkeypatch):
+@pytest.mark.parametrize("has_memory", [False, True])
+def test_an_owner_downloads_ahead_and_reads_no_section_twice(monkeypatch, has_memory):
     """With one task in memory, the next owner's first sections arrive before it is admitted."""
     counts = []
     take_sections = OwnerReadAhead.take_sections
@@ -125,8 +126,11 @@ def test_an_owner_downloads_ahead_and_reads_no_section_twice(monkeypatch):
 
     monkeypatch.setattr(OwnerReadAhead, "take_sections", count_sections)
     monkeypatch.setattr(DuplicateSearchRound, "estimate_task_size", lambda _: 256 << 20)
+    monkeypatch.setattr(
+        "scatterfit.worker.rounds.large_tasks.has_free_memory", lambda _: has_memory
+    )
     world = simulate_and_check(SCENARIO, exchange_shard_count=32)
-    assert sorted(counts) == [0] * 16 + [16] * 16
+    assert sorted(counts) == [0] * 16 + [16 * has_memory] * 16
     assert 32**2 <= world.store.request_counts["keys", "get", 200] < 1.1 * 32**2
 
 
@@ -142,6 +146,19 @@ def test_a_source_on_a_slow_host_is_overtaken_by_a_successor(index):
     assert list_launches(uneven) == LAUNCHES
     # The slow worker would need over 20 s more.
     assert get_write_time(uneven, "control/0001") < get_write_time(even, "control/0001") + 12
+
+
+@pytest.mark.parametrize("index", [0, 1, 12])
+def test_a_thief_runs_the_second_source_of_a_slow_host(index):
+    changes = {"workload": LONG_SOURCES, "exchange_shard_count": 32}
+    fault = Fault("slow_cpu", f"0/{index}/claim-0.json", speed_factor=0.3)
+    even, uneven = (simulate_and_check(SCENARIO, *faults, **changes) for faults in ([], [fault]))
+    writes = list_writes(uneven, f"/keys-{2 * index + 1:04}")
+    (agent,) = {write.agent for write in writes if write.status == 200}
+    assert not agent.startswith(f"worker{index}-")
+    assert list_launches(uneven) == LAUNCHES
+    # A thief needs about 13 s for a source. The slow worker would need over 40 s more for both.
+    assert get_write_time(uneven, "control/0001") < get_write_time(even, "control/0001") + 16
 
 
 @pytest.mark.parametrize(

@@ -209,7 +209,8 @@ class KeyedExchangeRound(Round):
                     self._operations.sections.add_section(sections.pop())
                 self._large_tasks.free_unused_memory()
                 records = (await self._read_parts(task))[1]
-                self._read_ahead.start_next_task()
+                if self._large_tasks.can_read_ahead():
+                    self._read_ahead.start_next_task()
                 return records
 
         async def compute_replies(records: list[Buffer] | None) -> list[Buffer] | None:

@@ -30,6 +30,8 @@ RESERVED_BYTES = 420 << 20
 TASK_MEMORY_FACTOR = 1.75
 """A task's memory per byte of its records. That covers an owner's tables, or a source and the part
 of the next one that is read during its upload."""
+OWNER_TABLE_FACTOR = 0.6
+"""The part of that factor which an owner allocates after its download."""
 MAX_STEP_TASK_COUNT = 2
 """One transfers records while the other computes."""
 UPLOAD_POLL_SECONDS = 0.05
@@ -65,6 +67,7 @@ class LargeTasks:
         fraction = min(MAX_READ_AHEAD_FRACTION, OWNER_READ_AHEAD_BYTES / max(1, task_size))
         self.read_ahead_fraction = fraction if self._capacity == 1 else 0.0
         """The share of its records that an owner may download before it is admitted."""
+        self._read_ahead_memory_size = int((fraction + OWNER_TABLE_FACTOR) * task_size)
         self._task_memory_size = int(TASK_MEMORY_FACTOR * task_size)
         self._waiting: list[_Entry] = []
         self._admitted: list[_Entry] = []
@@ -95,6 +98,10 @@ class LargeTasks:
                 await asyncio.wait([entry.reading])
                 if not entry.reading.cancelled():
                     return await consume_input(entry.reading.result())
+
+    def can_read_ahead(self) -> bool:
+        """Return whether that fits beside an owner's tables, as its records may exceed the plan."""
+        return has_free_memory(self._read_ahead_memory_size)
 
     def free_unused_memory(self) -> None:
         """Return the pages that earlier tasks have left, if the next task may need them."""
