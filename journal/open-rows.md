@@ -68,6 +68,9 @@ advertisers' odds changed, nights failed as diverged or were refused, and the in
 | 3 | 1.36, 0.99 | 0.99 to 1.03 |
 
 The first nights are the head's own transient: it learns the common level before the advertisers' differences. The intercept no longer corrects a level that late or lost events have lowered.
+So when half of the advertisers uploaded three days late, a head with 0.01 to 0.24 of their rate was promoted. The gate now refuses a fall of the open rows' rate by a factor of 1.3 from
+one night to the next, until closed rows have that level. An outage removes the events of all ages at once, whereas the real changes above took several nights and still pass. On two seeds, both
+outage nights are refused, and the next has 1.01 to 1.02. [A smaller outage](bugs/small-upload-outage-is-promoted.md) passes.
 The counts in the result, tuning and any closed holdout rows are unchanged.
 
 ## Late events

@@ -265,3 +265,25 @@ def test_chain_without_closed_rows_trains_no_open_row(change, monkeypatch):
             change == "range" or (change, day) == ("window", 11)
         )
     np.testing.assert_allclose(calibrations, [calibrations[0]] * 3, rtol=0.02)
+
+
+SMALL_OUTAGE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the gate sees only the mean"
+)
+
+
+@pytest.mark.parametrize("late_ad_count", [12, pytest.param(3, marks=SMALL_OUTAGE)])
+def test_upload_outage_is_refused_and_loses_no_event(late_ad_count):
+    rows = generate_changing_rows(150_000, 13, 99)
+    is_late = rows.ad < late_ad_count
+    is_missing = is_late & (rows.conversion_ts > START + 9 * DAY)
+    platform = ToyPlatform()
+    promotions = []
+    for day, has_outage in ((10, False), (11, True), (12, False)):
+        converted = rows.converted & ~(is_missing & has_outage)
+        write_streams(rows.assign(converted=converted), day, upload_hours=0)
+        result = scatterfit.train(create_job(day) | {"registry": {}}, "model", platform=platform)
+        promotions.append(result.promotion)
+        np.testing.assert_allclose(measure_calibrations(rows[is_late]), 1, atol=0.1)
+    assert [promotion.is_promoted for promotion in promotions] == [True, False, True]
+    assert "data.events.converted.lateness_seconds" in promotions[1].failures[0]

@@ -18,6 +18,7 @@ from scatterfit.data.schema import fold_name
 
 MIN_EXPECTED_VALUE_COUNT = 50
 """A field with fewer expected values may be missing by chance."""
+OUTAGE_RATIO_SHARE = 0.4
 RATE_DEVIATION_COUNT = 2
 
 
@@ -93,6 +94,26 @@ def list_rate_failures(
                 f"registry.max_incumbent_calibration_ratio = {max_ratio:g}"
             )
     return failures
+
+
+def list_outage_failures(
+    config: RegistryConfig, candidate: TrainingInput, incumbent: TrainingInput, names: Iterable[str]
+) -> list[str]:
+    """Bound the fall of the labels `names`, whose open rows have a level that no closed row has.
+
+    Missing uploads remove the events of all open rows at once. A change of the rate reaches only
+    the new rows, so it is spread over several nights.
+    """
+    max_ratio = 1 + OUTAGE_RATIO_SHARE * (config.max_incumbent_calibration_ratio - 1)
+    pairs = ((n, incumbent.labels[n], candidate.labels[n]) for n in names if n in incumbent.labels)
+    return [
+        f"label {name!r}: the positive rate of its open rows fell from {compute_rate(old):.3%} to "
+        f"{compute_rate(new):.3%}, as if events had not arrived, and registry."
+        f"max_incumbent_calibration_ratio allows a factor of {max_ratio:.3g} for that. If they "
+        f"are often this late, raise data.events.{name}.lateness_seconds"
+        for name, old, new in pairs
+        if _exceeds_rate(old, new, max_ratio)
+    ]
 
 
 def _exceeds_rate(high: Statistics, low: Statistics, max_ratio: float) -> bool:

@@ -15,7 +15,11 @@ from scatterfit.config.nightly import RegistryConfig, get_instant
 from scatterfit.config.times import MICROSECONDS_PER_HOUR, parse_time_range
 from scatterfit.core.concurrency import gather
 from scatterfit.core.row_counts import MAX_KEY_COUNT, RowCount
-from scatterfit.data.labels.maturity import get_leading_index, list_closed_times
+from scatterfit.data.labels.maturity import (
+    get_leading_index,
+    list_closed_times,
+    list_delayed_labels,
+)
 from scatterfit.errors import CorruptObjectError, InvalidJobError, ObjectMissingError
 from scatterfit.nightly.chain_storage import read_chain, read_row_counts
 from scatterfit.nightly.hourly_rows import (
@@ -31,6 +35,7 @@ from scatterfit.nightly.input_checks import (
     compute_rate,
     describe_training_input,
     get_interval_seconds,
+    list_outage_failures,
     list_presence_failures,
     list_rate_failures,
     list_row_failures,
@@ -142,8 +147,36 @@ async def list_input_failures(
                 models = await registry.list_recent_entries(last_number, COMPARED_MODEL_COUNT)
                 rates = {name: compute_rate(own.labels[name]) for name in names}
                 names = [n for n in names if not find_usual_rate(config, models, n, rates[n])]
-            return failures + list_rate_failures(config, own, incumbent, names)
+            # The incumbent may have missed uploads that have now arrived.
+            names = [n for n in names if not _has_recovered(run, entries, own, incumbent, n)]
+            failures += list_rate_failures(config, own, incumbent, names)
+            new_names = [n for n in await _list_new_levels(run) if n not in names]
+            return failures + list_outage_failures(config, own, incumbent, new_names)
     return failures
+
+
+async def _list_new_levels(run: Run) -> list[str]:
+    """Return the labels whose intercept follows their open rows."""
+    if not list_delayed_labels(data := run.spec.job.data):
+        return []
+    heads = zip(data.label_names, (await read_evaluation(run)).heads, strict=True)
+    return [name for name, head in heads if head.intercept and head.intercept.basis == "open rows"]
+
+
+def _has_recovered(
+    run: Run,
+    entries: Sequence[RegistryEntry],
+    own: TrainingInput,
+    incumbent: TrainingInput,
+    name: str,
+) -> bool:
+    """Return whether a delayed label's rate has risen to at most about that of a recent model."""
+    job = run.spec.job
+    assert job.registry is not None
+    max_rate = max(entry.positive_rates.get(name, 0.0) for entry in entries)
+    max_rate *= job.registry.max_calibration_ratio
+    is_risen = compute_rate(incumbent.labels[name]) < compute_rate(own.labels[name]) <= max_rate
+    return is_risen and name in list_delayed_labels(job.data)
 
 
 async def _compare_with_earlier_days(
