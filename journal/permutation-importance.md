@@ -21,7 +21,7 @@ donor's column, so the reader's own evaluator and hashing apply. Only the inputs
   `FeatureSpec.kept_names` does not suffice, because its observations keep the rows that a later cursor drops.
 - A column can be text in one file and a number in the next. The columns are kept by type, and each combination of a row's and a donor's types is evaluated separately.
 - Values of two rows can be outside a function's domain, as in `sqrt(end - start)`. Such a batch is evaluated again with `TRY`, since an error would lose all other fields too.
-- An expression that passes a whole struct to a function does not follow the permutation of one member. `user.age` and `user['age']` do.
+- An expression that reads a whole struct, or a list of structs, gets all of the donor's when one member is permuted. That overstates the member if the expression uses only others. At first it kept its own, which understated `items.price` fourfold beside `items[1].price`.
 
 ## The interval
 

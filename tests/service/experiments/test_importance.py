@@ -345,3 +345,36 @@ def test_compare_reads_segments_and_groups_from_a_lookup_of_model_b():
     for item, other in zip(result.segments["label"], expected.segments["label"], strict=True):
         assert (item.value, item.metrics.row_count) == (other.value, other.metrics.row_count)
         assert item.metrics.log_loss.difference == pytest.approx(other.metrics.log_loss.difference)
+
+
+@pytest.mark.parametrize(
+    ("field", "data"),
+    [
+        ("items.price", {"numeric": ["x"], "derived": {"x": "items[1].price"}}),
+        ("device.tier", {"numeric": ["x"], "derived": {"d": "device", "x": "d['tier']"}}),
+        ("ad", {"vectors": ["x"], "derived": {"x": "[ad, price]"}}),
+    ],
+)
+def test_whole_structs_and_derived_vectors_follow_the_field(field, data):
+    rows = generate_rows(4000)
+    rows["items"] = [[{"price": ad % 2}] for ad in rows.ad]
+    rows["device"] = [{"tier": ad % 2} for ad in rows.ad]
+    job = {"data": {"train": rows, "categorical": [field]} | data, "training": {"tune": False}}
+    scatterfit.train_reference(job, "model")
+    model = scatterfit.load_model("model")
+    column = field.partition(".")[0]
+    donors = np.random.default_rng(0).permutation(len(rows))
+    permuted = rows.assign(**{column: rows[column].to_numpy()[donors]})
+    before, after = (scatterfit.evaluate(model, part).metrics.log_loss for part in (rows, permuted))
+    fields = scatterfit.importance(model, rows).labels["label"].fields
+    (increase,) = (item.log_loss_increase for item in fields if item.name == field)
+    assert increase == pytest.approx(after - before) and increase > 0.01
+
+
+def test_a_cross_member_that_spells_a_field_in_another_case_is_that_field():
+    rows = generate_rows(4000)
+    data = {"train": rows, "categorical": ["ad"], "numeric": ["price"]}
+    job = {"data": data | {"crosses": [["AD", "price"]]}, "training": {"tune": False}}
+    scatterfit.train_reference(job, "model")
+    fields = scatterfit.importance(scatterfit.load_model("model"), rows).labels["label"].fields
+    assert sorted(item.kind for item in fields) == ["categorical", "cross", "numeric"]

@@ -171,8 +171,8 @@ def keep_fields(
     """Return a table with only some of its `fields`, which also reads `further_names`."""
     numeric = tuple(field.name for field in fields if field.kind == "numeric")
     categorical = [field.name for field in fields if field.kind == "categorical"]
-    categorical += (name for name in further_names if name not in categorical)
     vectors = tuple(field.name for field in fields if field.kind == "vector")
+    categorical += (name for name in further_names if name not in (*categorical, *vectors))
     if not (numeric or categorical or vectors):  # None means Criteo's.
         categorical = config.list_field_names()[:1]
     return replace(

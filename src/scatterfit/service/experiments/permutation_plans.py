@@ -38,7 +38,10 @@ def list_plans(config: DataConfig) -> list[PermutationPlan]:
     """Return a plan for each field, each other member of a cross, and each lookup."""
     features = get_features(config)
     targets: list[tuple[str, TargetKind]] = [(field.name, field.kind) for field in features.fields]
-    targets += [(name, "cross_member") for name in features.cross_only_names]
+    # A cross may spell a field or another cross's member in another letter case.
+    field_names = {fold_name(field.name) for field in features.fields}
+    members = {fold_name(name): name for name in features.cross_only_names}
+    targets += [(name, "cross_member") for key, name in members.items() if key not in field_names]
     targets += [
         (name, "lookup") for name in list_read_lookups(config, config.list_feature_columns())
     ]
@@ -118,11 +121,16 @@ class _Planner:
         from scatterfit.config.sql.analysis import list_field_reads  # Loads DuckDB.
 
         names = step.expression.column_names
-        reads = [
-            *((index, "") for index in range(len(names))),
-            *list_field_reads(step.expression.sql),
-        ]
-        return {
+        field_reads = list_field_reads(step.expression.sql)
+        reads = [*((index, "") for index in range(len(names))), *field_reads]
+        # A struct or a list of structs that is read as a whole comes from the donor as a whole.
+        parent_indices = {
+            index
+            for index, suffix in field_reads
+            if self._kind != "cross"
+            and fold_name(self._name).startswith(fold_name(f"{names[index]}{suffix}."))
+        }
+        return parent_indices | {
             index
             for index, suffix in reads
             if self._is_target(
